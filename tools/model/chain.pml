@@ -8,15 +8,11 @@
  * An early cut may go out behind one install that is under way, and any install may expire on its way.
  * Longer tails, priorities and clocks are left to the fuzzer.
  *
- * RECORDS, CLAIMS, RESTARTS, FALLBACKS and DECLARES bound how often those happen. With SILENT, no viewer tells an opening
- * what it has heard, and the request is a member's channel change, which an opening must then keep.
+ * RECORDS, CLAIMS, RESTARTS, FALLBACKS and DECLARES bound how often those happen.
  */
 #define AGENTS 2
 #define STEPS (RECORDS + CLAIMS + FALLBACKS)
 #define WINDOW 2
-#ifndef SILENT
-#define SILENT 0
-#endif
 #ifdef BUG_DOES_NOT_LEAP
 #define LEAP 1
 #else
@@ -26,7 +22,6 @@
 /* A ledger is one number. The watcher has a tier and an assignment number, and the request has an outcome. */
 #define JOINED 1
 #define REFUSED 2
-#define WITHDRAWN 3
 #define LEDGER(version, epoch, tier, number, outcome, revision) \
     ((version) << 14 | (epoch) << 11 | (tier) << 9 | (number) << 3 | (outcome) << 1 | (revision))
 #define VERSION(l) ((l) >> 14)
@@ -44,6 +39,7 @@
 /* Every step that was sent. An opening has no parent. */
 int step[STEPS];
 byte parent[STEPS];
+byte source[STEPS]; /* the newest number that went into it */
 bit early[STEPS];
 bit inTail[STEPS];
 byte steps;
@@ -51,10 +47,12 @@ byte steps;
 /* The controllers. */
 int base = FIRST;
 int logsEnd = FIRST;
+byte endsSource = 1;
 byte granted = 1;
 byte firstVersion = 1;
 bit declared;
 bit inForce;
+bit raiseWasStored;
 
 /* The forwarder, and one disk that it has had. */
 int table = FIRST;
@@ -84,10 +82,10 @@ int sent[AGENTS];
 int behind[AGENTS];
 byte applied[AGENTS];
 bit broken[AGENTS]; /* an install was rejected, so only a void may follow */
-bit own[AGENTS]; /* it delivered its copy itself, and so has told of nothing later */
-bit sentJoin[AGENTS]; /* as the owner, it last sent the forwarder a ledger with the join */
+bit own[AGENTS]; /* it delivered its copy itself, and has sent the forwarder nothing later */
 int logBase[AGENTS];
 int logEnd[AGENTS];
+byte logSource[AGENTS];
 
 /* What the viewers have heard. */
 byte heardNumber = 1;
@@ -95,7 +93,7 @@ byte heardTier = 1;
 byte answer;
 
 byte records, claims, restarts, fallbacks;
-hidden int i, sure, newest, uncut, tier, result, fate;
+hidden int i, sure, newest, uncut, tier, result, fate, fellBack;
 hidden byte unique, keepsHeard, keepsAnswer, keepsRefusal, followed, unraised, obeys;
 
 #define SHOWN (fallback -> fallback : table)
@@ -104,7 +102,7 @@ inline propose(a, ledger, after, isEarly) {
     for (i : 0 .. steps - 1) {
         unique = VERSION(step[i]) != VERSION(ledger); assert(unique)
     }
-    step[steps] = ledger; parent[steps] = after; early[steps] = isEarly; steps++;
+    step[steps] = ledger; source[steps] = VERSION(ledger); parent[steps] = after; early[steps] = isEarly; steps++;
     planned[a] = ledger;
     next[a] = VERSION(ledger) + 1
 }
@@ -131,10 +129,13 @@ inline hear(ledger) {
 
 /* A tenure ends with the forwarder's link, or when the agent learns that it has been replaced. */
 inline standDown(a) {
+#ifdef BUG_DROPS_WHAT_IT_SENT
     own[a] = own[a] || role[a] == OWNING;
-    sentJoin[a] = (role[a] == OWNING -> OUTCOME(sent[a]) == JOINED : sentJoin[a]);
+#else
+    own[a] = (own[a] || role[a] == OWNING) && !sent[a];
+#endif
     role[a] = STANDING_BY; sent[a] = 0; behind[a] = 0; applied[a] = 0; broken[a] = 0; planned[a] = 0;
-    logBase[a] = 0; logEnd[a] = 0; next[a] = 0; stored[a] = 0
+    logBase[a] = 0; logEnd[a] = 0; logSource[a] = 0; next[a] = 0; stored[a] = 0
 }
 
 #define IS_NEWEST(ledger) (EPOCH(ledger) == granted)
@@ -143,20 +144,13 @@ inline deliver(ledger, opens) {
     keepsAnswer = answer != JOINED || OUTCOME(ledger) == JOINED;
     keepsRefusal = answer != REFUSED || OUTCOME(ledger) != JOINED;
     followed = TIER(ledger) == heardTier || NUMBER(ledger) > heardNumber;
-    unraised = TIER(ledger) <= TIER(SHOWN) || lost || !(opens || fallback);
+    unraised = TIER(ledger) <= TIER(SHOWN) || lost || !(opens || fallback) || (doubted && !fallback && raiseWasStored);
     obeys = !inForce || LOAD(ledger) <= LIMIT(1);
     assert(keepsAnswer); assert(keepsRefusal); assert(unraised); assert(obeys);
     assert(followed || !IS_NEWEST(ledger));
     lost = lost && !opens; wasJoined = wasJoined || OUTCOME(ledger) == JOINED;
     table = ledger; fallback = 0; fence = EPOCH(ledger); doubted = 0
 }
-
-/* A silent viewer loses a raise that it has heard, if the log does not show the disk to be old. One search expects that. */
-#ifdef BUG_THAT_IS_OPEN
-#define IS_THE_OPEN_BUG(a) 0
-#else
-#define IS_THE_OPEN_BUG(a) (SILENT && VERSION(logBase[a]) <= i)
-#endif
 
 inline tell(outcome) {
     keepsRefusal = outcome != REFUSED || !wasJoined; assert(keepsRefusal);
@@ -175,28 +169,25 @@ inline open(a) {
 #elif !defined(BUG_IGNORES_THE_LOGS_EPOCH)
     result = result && EPOCH(sure) == EPOCH(logEnd[a]);
 #endif
-    if
-    :: !result -> newest = (VERSION(logEnd[a]) > i -> logEnd[a] : sure); sure = (VERSION(logBase[a]) > i -> logBase[a] : sure)
-    :: else
-    fi;
-#ifdef BUG_TRUSTS_THE_LOG
-    sure = newest;
+    fellBack = VERSION(sure) > i;
+#ifdef BUG_DROPS_THE_TAIL_UNDER_A_FALLBACK
+    result = result || (fellBack && EPOCH(sure) == EPOCH(logEnd[a]));
+#elif defined(BUG_ROLLS_OVER_A_FALLBACK)
+    fellBack = 0;
 #endif
-    if
-    :: SILENT && (result || VERSION(logBase[a]) <= i) -> tier = MIN(TIER(sure), TIER(newest))
-    :: !SILENT && heardNumber <= VERSION(sure) -> tier = TIER(sure)
-    :: else -> tier = TIER(newest)
-    fi;
-#ifdef BUG_TAKES_A_RAISE_BACK
-    tier = MIN(TIER(sure), TIER(newest));
+    newest = (!result && VERSION(logEnd[a]) > i -> logEnd[a] : sure);
+    tier = TIER(newest);
+#if defined(BUG_TAKES_A_RAISE_BACK)
+    tier = MIN(tier, TIER(sure));
+#elif defined(BUG_ROLLS_AN_OPENING_OVER_A_CUT)
+    tier = (fellBack && EPOCH(sure) == EPOCH(newest) -> MIN(tier, TIER(sure)) : tier);
+#else
+    tier = (VERSION(logBase[a]) <= i && (fellBack || i > logSource[a]) -> MIN(tier, TIER(sure)) : tier);
 #endif
-    keepsHeard = heardNumber != NUMBER(logEnd[a]) || VERSION(sure) > heardNumber || tier >= heardTier || IS_THE_OPEN_BUG(a);
+    keepsHeard = (heardNumber != NUMBER(logEnd[a]) && (heardNumber != logSource[a] || tier == TIER(logEnd[a])))
+        || MAX(VERSION(sure), VERSION(logBase[a])) > heardNumber || tier >= heardTier;
     assert(keepsHeard);
-    fate = (OUTCOME(newest) == JOINED -> (SILENT || OUTCOME(sure) == JOINED -> JOINED : WITHDRAWN)
-        : (sentJoin[a] -> WITHDRAWN : OUTCOME(newest)));
-#ifdef BUG_FORGETS_A_WITHDRAWAL
-    fate = (fate == WITHDRAWN -> 0 : fate);
-#endif
+    fate = OUTCOME(newest);
     tier = MIN(tier, LIMIT(revision[a]) - (fate == JOINED));
 #ifdef BUG_KEEPS_OLD_NUMBERS
     result = LEDGER(next[a], epoch[a], tier, (tier == TIER(SHOWN) -> NUMBER(SHOWN) : next[a]), fate, revision[a]);
@@ -204,6 +195,11 @@ inline open(a) {
     result = LEDGER(next[a], epoch[a], tier, next[a], fate, revision[a]);
 #endif
     propose(a, result, 0, 0);
+#ifdef BUG_FORGETS_THE_SOURCE
+    source[steps - 1] = 0;
+#else
+    source[steps - 1] = MAX(VERSION(sure), (newest == logEnd[a] -> logSource[a] : 0));
+#endif
     role[a] = OPENING
 }
 
@@ -237,6 +233,8 @@ inline open(a) {
 #else
 #define MAY_FALL_BACK(a) (fence <= EPOCH(table) || (role[a] != STANDING_BY && role[a] != GRANTED && fence == epoch[a]))
 #endif
+/* After a restart, every agent must first have handed back all that it may have told. */
+#define IS_TRUSTED (!doubted || (MAX(MAX(VERSION(delivered[0]), VERSION(delivered[1])), heardNumber) <= VERSION(table)))
 #ifdef BUG_INSTALLS_OVER_A_FALLBACK
 #define FOLLOWS(a) (table == delivered[a] && VERSION(sent[a]) > VERSION(fallback) && NUMBER(sent[a]) > VERSION(fallback))
 #else
@@ -252,7 +250,8 @@ inline open(a) {
     /* Claiming and opening. */ \
     :: d_step { role[a] == STANDING_BY && claims < CLAIMS -> claims++; granted++; epoch[a] = granted; \
             firstVersion = MAX(MAX(VERSION(logsEnd), firstVersion), MAX(VERSION(SHOWN), VERSION(delivered[a]))) + LEAP; \
-            next[a] = firstVersion; logBase[a] = base; logEnd[a] = logsEnd; revision[a] = declared; role[a] = GRANTED } \
+            next[a] = firstVersion; logBase[a] = base; logEnd[a] = logsEnd; logSource[a] = endsSource; \
+            revision[a] = declared; role[a] = GRANTED } \
     :: d_step { role[a] == GRANTED && epoch[a] >= fence -> FENCE(a); open(a) } \
     :: d_step { role[a] == FENCED -> open(a) } \
     /* Planning: the request, a raise, a void and an early cut. */ \
@@ -289,18 +288,18 @@ inline open(a) {
             deliver(behind[a], 0); applied[a] = 2 } \
     :: d_step { role[a] == OWNING && sent[a] && !applied[a] -> sent[a] = 0; behind[a] = 0; broken[a] = 1 } \
     :: d_step { applied[a] -> delivered[a] = sent[a]; sent[a] = behind[a]; behind[a] = 0; applied[a]--; role[a] = OWNING; own[a] = 0; \
-            sentJoin[a] = 0; logBase[a] = 0; logEnd[a] = 0 } \
+            logBase[a] = 0; logEnd[a] = 0; logSource[a] = 0 } \
     :: d_step { role[a] != STANDING_BY -> standDown(a) } \
     /* Telling. A successor may also refuse what its opening does not hold. */ \
     :: d_step { role[a] == OWNING && NUMBER(delivered[a]) > heardNumber -> hear(delivered[a]) } \
-    :: d_step { role[a] == OWNING && !answer && OUTCOME(delivered[a]) && MAY_ANSWER(a) -> tell(OUTCOME(delivered[a])) } \
+    :: d_step { role[a] == OWNING && !answer && OUTCOME(delivered[a]) -> tell(OUTCOME(delivered[a])) } \
     :: d_step { MAY_REFUSE(a) && !answer && !OUTCOME(delivered[a]) -> tell(REFUSED) } \
     /* Without owning the site: following, refilling and falling back. */ \
     :: d_step { role[a] <= GRANTED && VERSION(table) > VERSION(delivered[a]) -> delivered[a] = table; own[a] = 0 } \
     :: d_step { role[a] <= GRANTED && VERSION(REFILL(a)) > VERSION(table) && fence <= EPOCH(delivered[a]) -> \
             keepsRefusal = answer != REFUSED || OUTCOME(REFILL(a)) != JOINED; assert(keepsRefusal); \
             table = REFILL(a); fallback = 0; fence = EPOCH(table); doubted = REFILL_IS_DOUBTED(a) } \
-    :: d_step { role[a] != OWNING && IS_IDLE(a) && fallbacks < FALLBACKS && !doubted && !fallback && TIER(table) > 0 \
+    :: d_step { role[a] != OWNING && IS_IDLE(a) && fallbacks < FALLBACKS && IS_TRUSTED && !fallback && TIER(table) > 0 \
             && MAY_FALL_BACK(a) -> fallbacks++; \
             fallback = LEDGER(VERSION(table) + 1, EPOCH(table), 0, VERSION(table) + 1, OUTCOME(table), REVISION(table)); \
             hear(fallback); role[a] = (role[a] == OPENING -> FENCED : role[a]) }
@@ -311,11 +310,6 @@ inline open(a) {
 #define MAY_REFUSE(a) (role[a] == OWNING && epoch[a] == granted && !OUTCOME(planned[a]))
 #else
 #define MAY_REFUSE(a) (role[a] == OWNING && epoch[a] == granted && UNPLANNED(a))
-#endif
-#ifdef BUG_ADMITS_AT_DELIVERY
-#define MAY_ANSWER(a) 1
-#else
-#define MAY_ANSWER(a) (OUTCOME(delivered[a]) != JOINED || (OUTCOME(base) == JOINED && EPOCH(base) == epoch[a]))
 #endif
 #ifdef BUG_IGNORES_THE_LOGS_EPOCH
 #define REFILL_IS_DOUBTED(a) (!own[a])
@@ -335,8 +329,13 @@ inline store(n) {
     if
     :: result ->
         obeys = early[n] || LOAD(step[n]) <= LIMIT(declared); assert(obeys);
-        for (i : 0 .. steps - 1) { inTail[i] = inTail[i] && VERSION(step[i]) <= parent[n] }
-        inTail[n] = 1; logsEnd = step[n]
+        raiseWasStored = raiseWasStored || (parent[n] && TIER(step[n]) > TIER(logsEnd));
+        /* The append of an owner's record also says that its opening was delivered. */
+        for (i : 0 .. steps - 1) {
+            base = (inTail[i] && parent[n] && !parent[i] -> step[i] : base);
+            inTail[i] = inTail[i] && parent[i] && VERSION(step[i]) <= parent[n]
+        }
+        inTail[n] = 1; logsEnd = step[n]; endsSource = source[n]
     :: else
     fi
 }

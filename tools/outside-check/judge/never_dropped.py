@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import bisect
 import collections
-import itertools
 import math
 from collections.abc import Iterator
 
@@ -19,32 +18,15 @@ EXPIRY_S = 260
 def changes_follow_requests(e):
     """The channels delivered to a viewer, none included, are a subsequence of its unrefused requests."""
     unused: dict[int, Iterator[Request]] = {viewer: iter(requests) for viewer, requests in e.requests_of.items()}
-    last: dict[int, tuple[State, int, Request | None]] = {}  # a viewer's last change, its channel before, and the cause
     for state in e.every_state():
         for viewer, old, new in state.changes:
             had, channel = old.channel if old else 0, new.channel if new else 0
-            made, before, cause = last.get(viewer, (state, had, None))
-            if had and channel == before != had and cause and _was_withdrawn(e, cause, made, state):
-                unused[viewer] = itertools.chain([cause], unused[viewer])
-                del last[viewer]
-            elif (channel != had or not new) and not (old and not new and _ended(e, viewer, state.t)):
+            if (channel != had or not new) and not (old and not new and _ended(e, viewer, state.t)):
                 fits = (r for r in unused.get(viewer, ()) if r.channel == channel and r.outcome != REFUSED)
                 cause = next(fits, None)
-                last[viewer] = state, had, cause
                 yield unless(
                     cause and cause.sent <= state.t, lambda: f"{state}: viewer {viewer} went from {old} to {new}"
                 )
-
-
-def _was_withdrawn(e: Evidence, request: Request, made: State, undone: State) -> bool:
-    """Whether its delivery was lost with the forwarder's disk, before its viewer had heard the place or a final answer."""
-    disks = e.faults("forwarder", made.site, "kill, old", "kill, empty", "kill, full")
-    heard = (a["place"][0] for a in e.heard[request.viewer] if a["t"] < undone.t and a["place"][1] == request.channel)
-    return (
-        any(made.t < f["t"] and f["since"] < undone.t for f in disks)
-        and max(heard, default=0) < made.table[request.viewer].number
-        and all(a["outcome"] == PENDING or a["t"] > undone.t for a in request.answers)
-    )
 
 
 def _ended(e: Evidence, viewer: int, moment: float) -> bool:

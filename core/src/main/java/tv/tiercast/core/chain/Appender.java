@@ -150,16 +150,6 @@ final class Appender {
         reportMs = Math.min(reportMs, world.nowMs() + Math.max(REPORT_MS, unanswered.isEmpty() ? 0 : lastTookMs));
     }
 
-    /** Viewers are admitted only once the controllers know of what has been delivered. */
-    void onAnswersWaiting() {
-        reportMs = Math.min(reportMs, Math.max(world.nowMs(), gathersUntilMs()));
-    }
-
-    /** The newest version that the controllers are known to have as delivered. */
-    long baseVersion() {
-        return baseVersion;
-    }
-
     /** Call it for each install, as soon as that is confirmed. None is dated before a late one that it follows. */
     void date(List<SiteRecord> installed) {
         long plannedMs = installed.get(0).getWallMs();

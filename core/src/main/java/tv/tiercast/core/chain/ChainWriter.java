@@ -60,7 +60,6 @@ final class ChainWriter implements Tenure {
         this.installer = new TailInstaller(parts, appender, chain, room);
         this.owesRecord = parts.copy().staysDoubted();
         appender.onDelivered(opened.version());
-        appender.onAnswersWaiting();
     }
 
     @Override
@@ -292,20 +291,7 @@ final class ChainWriter implements Tenure {
         return budget.equals(chain.end().budget()) ? null : budget;
     }
 
-    /** A request that an opening has withdrawn may be admitted after all, but not refused. */
-    private void keepWithdrawals(SiteRecord.Builder record) {
-        for (int i = 0; i < record.getRefusalsCount(); i++) {
-            Refusal refusal = record.getRefusals(i);
-            Refusal earlier = chain.end().refusals().of(refusal.getViewer(), refusal.getRequestKey());
-            if (earlier != null && RecentRefusals.isWithdrawal(earlier)) {
-                record.setRefusals(i, earlier);
-                planner.onRecordAltered();
-            }
-        }
-    }
-
     private void write(SiteRecord.Builder record, long parent) {
-        keepWithdrawals(record);
         ChainStep step = Steps.of(record.setSite(chain.base().site())
                 .setVersion(appender.nextVersion())
                 .setParent(parent)

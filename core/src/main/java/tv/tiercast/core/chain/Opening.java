@@ -6,6 +6,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
@@ -14,23 +17,20 @@ import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Renewal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.site.UnheardCut;
 
-/** The ledger with which a new owner starts: what was surely delivered, and what viewers may have heard beyond that. */
+/** The ledger with which a new owner starts: its {@link OpeningSource}, fitted to the budget without measurements. */
 final class Opening {
-    /** Has the holds, the leaves and the refusals. */
+    private final OpeningSource source;
     private final Ledger newest;
-
-    /** The newest that was surely delivered. */
-    private final Ledger sure;
-
     private final long tableVersion;
-    private final RecordsInDoubt doubted;
     private final UnheardCut standbysCut;
     private final @Nullable Ledger logged;
 
@@ -39,74 +39,25 @@ final class Opening {
      * @param stored null if the grant came without it
      * @param alone whether the table {@link TableCopy#isWholeUnder is whole}
      */
-    Opening(TableCopy copy, @Nullable Chain stored, boolean alone, SiteWorld world) {
+    Opening(TableCopy copy, @Nullable Chain stored, boolean alone) {
         Ledger table = copy.table();
         Ledger delivered = copy.delivered();
-        Ledger unconfirmed = copy.unconfirmed();
+        source = OpeningSource.of(copy, alone ? null : stored);
+        newest = source.ledger();
         tableVersion = table.version();
         logged = stored == null ? null : stored.end();
-        if (!alone && stored != null && isLater(stored.end(), table)) {
-            Ledger known = knownDelivered(stored, delivered, world);
-            boolean logIsSurer = isLater(known, table);
-            sure = logIsSurer ? known : delivered;
-            newest = known.version() == stored.end().version() ? known : stored.end();
-            doubted = new RecordsInDoubt(sure, logIsSurer, newest, world::heldNumber);
-        } else if (unconfirmed != null && world.surroundings().witnessMissing()) {
-            sure = delivered;
-            newest = unconfirmed; // a standby may have told of it
-            doubted = new RecordsInDoubt(sure, false, newest, world::heldNumber);
-        } else {
-            sure = delivered;
-            newest = delivered;
-            doubted = RecordsInDoubt.untold(delivered, unconfirmed == null ? delivered : unconfirmed);
-        }
-        standbysCut = sure.equals(delivered) && delivered.version() > table.version()
+        standbysCut = source.sure().equals(delivered) && delivered.version() > table.version()
                 ? table.uplink().setCutKbps(delivered.budgetKbps()).build()
                 : UnheardCut.getDefaultInstance();
     }
 
-    /** The log's base, or a later step whose number a viewer holds. */
-    private static Ledger knownDelivered(Chain log, Ledger delivered, SiteWorld world) {
-        long version = log.base().version();
-        for (int slot = 0; slot < log.end().size(); slot++) {
-            long held = world.heldNumber(log.end().viewer(slot));
-            if (held > Math.max(version, delivered.version()) && log.countThrough(held) > 0) {
-                version = held;
-            }
-        }
-        Ledger known = log.at(version);
-        // Releases up to 0.6.0 named no revision. They answered from their log, which does not say what was delivered.
-        return known.budget().getRevision() > 0 ? known : known.amendedBy(RecordsInDoubt.lowerings(delivered, known));
-    }
-
-    /** Versions order only one history. A log that was restored counts on by itself, but under no later owner. */
-    private static boolean isLater(Ledger one, Ledger other) {
-        int byEpoch = Long.compare(one.owner().getEpoch(), other.owner().getEpoch());
-        return byEpoch != 0 ? byEpoch > 0 : one.version() > other.version();
+    OpeningSource source() {
+        return source;
     }
 
     /** An older catalog would take away channels and tiers that viewers have. */
     boolean canBeFittedUnder(Lineup catalog) {
         return catalog.version() >= newest.configVersion();
-    }
-
-    /** Whether it may hold moves that the forwarder has never delivered. */
-    boolean restsOnLog() {
-        return newest.equals(logged);
-    }
-
-    /** Whether a word from a viewer could still change it. */
-    boolean awaitsViewers() {
-        return doubted.guesses();
-    }
-
-    /** These two are from before it is fitted. */
-    Budget budget() {
-        return newest.budget();
-    }
-
-    long loadKbps() {
-        return newest.amendedBy(doubted.undoing()).loadKbps();
     }
 
     /** Fits it without measurements, and gives every viewer this version as its number. */
@@ -121,18 +72,15 @@ final class Opening {
         owned.apply(Steps.skipping(owned.site(), owned.version() + 1).toBuilder()
                 .setOwner(owner)
                 .addAllRenewals(lostTerms())
-                .addAllRefusals(doubted.withdrawals())
                 .setWallMs(wallMs)
                 .build());
-        Ledger opened = owned.amendedBy(doubted.undoing());
-        SiteRecord.Builder fitted = new SitePlanner()
-                .plan(
-                        opened,
-                        catalog,
-                        new Measurements(),
-                        Work.opening(budgetFor.apply(opened), standbysCut),
-                        siteNowMs);
-        opened.apply(requireNonNull(fitted).setWallMs(wallMs).build());
+        Work work = Work.opening(budgetFor.apply(owned), standbysCut);
+        UnaryOperator<Ledger> fitting = ledger -> {
+            SiteRecord.Builder record = new SitePlanner().plan(ledger, catalog, new Measurements(), work, siteNowMs);
+            ledger.apply(requireNonNull(record).setWallMs(wallMs).build());
+            return ledger;
+        };
+        Ledger opened = source.rollsForward() ? fitDoubtedLast(owned, fitting) : fitting.apply(owned);
         return opened.snapshot().toBuilder()
                 .setVersion(version)
                 .clearNumber()
@@ -140,9 +88,48 @@ final class Opening {
                 .build();
     }
 
+    /**
+     * Among equal priorities, those whose requests are in doubt are parked first. The planner resumes a parked viewer at the
+     * cost of lower priorities but never of its equals, so they begin on the slate if that spares a viewer who was watching.
+     */
+    private Ledger fitDoubtedLast(Ledger owned, UnaryOperator<Ledger> fitting) {
+        Ledger plain = fitting.apply(new Ledger(owned));
+        int rank = parkedWatchers(plain).map(newest::rank).min().orElse(Ledger.NONE);
+        List<Change> yielding = IntStream.range(0, newest.size())
+                .filter(slot -> newest.rank(slot) == rank && newest.kbps(slot) > 0 && source.isInDoubt(slot))
+                .mapToObj(slot -> Change.newBuilder()
+                        .setViewer(newest.viewer(slot))
+                        .setChannel(newest.channel(slot))
+                        .setReason(Reason.BUDGET)
+                        .setRationed(true)
+                        .build())
+                .toList();
+        if (yielding.isEmpty()) {
+            return plain;
+        }
+        Ledger yielded = fitting.apply(owned.amendedBy(yielding));
+        ToLongFunction<Ledger> harmed = fitted ->
+                parkedWatchers(fitted).filter(slot -> newest.rank(slot) <= rank).count();
+        return harmed.applyAsLong(yielded) < harmed.applyAsLong(plain) ? yielded : plain;
+    }
+
+    /** Whether a further cut parks a viewer that was watching, while a request in doubt might have given way. */
+    boolean parksBesideDoubt(Ledger opened, Ledger cut) {
+        return cut.parked() > opened.parked() && IntStream.range(0, newest.size()).anyMatch(source::isInDoubt);
+    }
+
+    /** The source's slots of the viewers that were surely watching their channels, and that this ledger parks. */
+    private IntStream parkedWatchers(Ledger fitted) {
+        return IntStream.range(0, newest.size())
+                .filter(slot -> newest.kbps(slot) > 0
+                        && fitted.kbps(fitted.slotOf(newest, slot)) == 0
+                        && !source.isInDoubt(slot));
+    }
+
     /** The step that stores what {@link #fit} has made. */
     ChainStep stepOf(SiteSnapshot fitted, Ledger opened) {
-        return HiddenCuts.addTo(Steps.of(fitted), opened, sure, tableVersion);
+        ChainStep step = Steps.of(fitted).toBuilder().setSource(source.number()).build();
+        return HiddenCuts.addTo(step, opened, source.sure(), tableVersion);
     }
 
     /** The terms of tickets that only the log has kept. */

@@ -12,21 +12,16 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** Opens a site under a grant: it fences the forwarder, reads its table, stores an {@link Opening}, and installs that. */
 final class SiteOpener implements Tenure {
-    /** A viewer reports every second, and may first have to say Hello. */
-    static final long LISTENS_MS = 1_500;
-
-    private static final long LOOKS_EVERY_MS = 20;
-
     /** An opening that has been sent to the controllers, and the table that it was made from. */
-    private record Proposal(
-            SiteSnapshot snapshot, Ledger ledger, long uncutLoadKbps, long tableNumber, boolean restsOnLog) {}
+    private record Proposal(Opening opening, SiteSnapshot snapshot, Ledger ledger, long uncutLoadKbps, long tableNumber) {}
+
+    /** An early cut that goes in the opening's install, and the ledger that it leads to. */
+    private record FurtherCut(SiteRecord record, SiteRecord inRows, Ledger ledger) {}
 
     private final SiteParts parts;
     private final Appender appender;
     private final long endEpoch;
     private final @Nullable Chain log;
-    private final long listensUntilMs;
-    private long looksAtMs = Long.MIN_VALUE;
     private @Nullable Proposal proposal;
     private boolean installing;
     private @Nullable ChainWriter writer;
@@ -37,7 +32,6 @@ final class SiteOpener implements Tenure {
         this.appender = new Appender(parts.world(), parts.limits(), grant.getOwner(), grant.getFirstVersion());
         this.endEpoch = grant.getEndEpoch();
         this.log = grant.hasChain() ? Chain.of(grant.getChain()) : null;
-        this.listensUntilMs = parts.world().nowMs() + LISTENS_MS;
         parts.copy().fence(grant.getOwner().getEpoch());
     }
 
@@ -59,7 +53,7 @@ final class SiteOpener implements Tenure {
 
     @Override
     public long dueAtMs() {
-        return looksAtMs > parts.world().nowMs() ? looksAtMs : Long.MAX_VALUE;
+        return Long.MAX_VALUE;
     }
 
     @Override
@@ -75,31 +69,30 @@ final class SiteOpener implements Tenure {
         if ((!alone && log == null) || !appender.isWithin(VersionSpans.REPAIRING)) {
             return Outcome.OPEN_AGAIN;
         }
-        if (proposal == null || isOutdated(proposal)) {
-            // One opening is under way at a time, so that a reading which wobbles cannot flood a shrunken link.
-            long nowMs = parts.world().nowMs();
-            if (appender.wasAnswered() && nowMs >= looksAtMs && parts.world().hasTimeToPlan()) {
-                Opening opening = new Opening(copy, log, alone, parts.world());
-                if (opening.awaitsViewers() && nowMs < listensUntilMs) {
-                    looksAtMs = nowMs + LOOKS_EVERY_MS;
-                    return outcome;
-                }
+        if (proposal != null && !appender.wasAnswered()) {
+            return outcome; // one is under way at a time, so that a reading which wobbles cannot flood a shrunken link
+        }
+        FurtherCut cut = proposal == null ? null : furtherCut(proposal);
+        if (proposal == null || isOutdated(proposal, cut != null)) {
+            if (parts.world().hasTimeToPlan()) {
                 if (alone) {
                     copy.onOpeningAlone();
                 }
-                propose(opening);
+                propose(new Opening(copy, log, alone));
             }
         } else if (appender.storedVersion() >= proposal.ledger.version()
                 && parts.limits().mayDeliver(proposal.uncutLoadKbps > proposal.ledger.budgetKbps())) {
-            install(proposal);
+            install(proposal, cut);
         }
         return outcome;
     }
 
-    private boolean isOutdated(Proposal proposed) {
+    /** What is rolled forward may not take effect above the limit, even until the next install. */
+    private boolean isOutdated(Proposal proposed, boolean takesACut) {
         Ledger opened = proposed.ledger;
+        boolean mayExceed = relieves(opened) && (takesACut || !proposed.opening.source().rollsForward());
         return proposed.tableNumber != parts.copy().delivered().version()
-                || (opened.loadKbps() > parts.limits().maxLoadKbps(opened.budget()) && !relieves(opened))
+                || (opened.loadKbps() > parts.limits().maxLoadKbps(opened.budget()) && !mayExceed)
                 || holdsEndedCut(proposed);
     }
 
@@ -121,7 +114,8 @@ final class SiteOpener implements Tenure {
         if (settings == null || !opening.canBeFittedUnder(settings.catalog())) {
             return;
         }
-        world.onOpening(opening.budget(), parts.copy().table(), parts.copy().restsOnDisk() || opening.restsOnLog());
+        OpeningSource source = opening.source();
+        world.onOpening(source.ledger().budget(), parts.copy().table(), parts.copy().restsOnDisk() || source.fromLog());
         SiteSnapshot snapshot = opening.fit(
                 appender.owner(),
                 appender.nextVersion(),
@@ -136,7 +130,7 @@ final class SiteOpener implements Tenure {
         }
         long tableNumber = parts.copy().delivered().version();
         proposal = new Proposal(
-                snapshot, Ledger.fromSnapshot(snapshot), opening.loadKbps(), tableNumber, opening.restsOnLog());
+                opening, snapshot, Ledger.fromSnapshot(snapshot), source.ledger().loadKbps(), tableNumber);
         // The opening ends the tail, of which history must first have what was delivered.
         if (!parts.copy().mayBeUndelivered()
                 && (log == null || !log.isSkippedBy(parts.copy().table()))) {
@@ -148,17 +142,18 @@ final class SiteOpener implements Tenure {
         appender.awaitAnswer();
     }
 
-    private void install(Proposal stored) {
+    private void install(Proposal stored, @Nullable FurtherCut cut) {
         installing = true;
         Install.Builder install = Install.newBuilder()
                 .setEpoch(appender.owner().getEpoch())
                 .setSnapshot(stored.snapshot)
                 .setWitnessed(true);
-        // No request may take effect above the limit, even until the next install.
-        SiteLimits.EarlyCut cut =
-                stored.restsOnLog && parts.calls().isSaved() ? parts.limits().earlyCutOf(stored.ledger) : null;
-        Ledger opened = cut == null ? stored.ledger : addCut(install, cut);
-        parts.copy().onSent(opened.version());
+        Ledger opened = cut == null ? stored.ledger : cut.ledger;
+        if (cut != null) {
+            install.addRecords(cut.inRows).setDeadlineUs(parts.limits().leaseEndUs());
+            appender.add(Steps.of(cut.record));
+        }
+        parts.copy().onSent(opened);
         parts.calls().install(install, answer -> {
             if (!answer.hasInstalled()) {
                 outcome = Outcome.after(answer);
@@ -171,8 +166,14 @@ final class SiteOpener implements Tenure {
         });
     }
 
-    /** Returns the ledger that the install then leads to. */
-    private Ledger addCut(Install.Builder install, SiteLimits.EarlyCut cut) {
+    /** Null unless an opening that rolls forward is above a limit that has sunk meanwhile, and an early cut can mend that. */
+    private @Nullable FurtherCut furtherCut(Proposal proposed) {
+        SiteLimits.EarlyCut cut = proposed.opening.source().rollsForward() && parts.calls().isSaved()
+                ? parts.limits().earlyCutOf(proposed.ledger)
+                : null;
+        if (cut == null) {
+            return null;
+        }
         SiteRecord record = new SitePlanner()
                 .cut(cut.uncut(), cut.catalog(), cut.budget(), parts.world().nowMs())
                 .setEarly(true)
@@ -182,9 +183,11 @@ final class SiteOpener implements Tenure {
                 .setWallMs(parts.world().wallMs())
                 .build();
         Chain chain = new Chain(cut.uncut());
-        install.addRecords(chain.inRows(record)).setDeadlineUs(parts.limits().leaseEndUs());
+        SiteRecord inRows = chain.inRows(record);
         chain.add(Steps.of(record), null);
-        appender.add(Steps.of(record));
-        return chain.end();
+        // A cut goes by cohorts, and cannot tell whose request is in doubt. A new opening can.
+        return proposed.opening.parksBesideDoubt(proposed.ledger, chain.end())
+                ? null
+                : new FurtherCut(record, inRows, chain.end());
     }
 }

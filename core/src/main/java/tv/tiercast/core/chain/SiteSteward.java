@@ -164,11 +164,6 @@ public final class SiteSteward {
         return copy.isSaved() ? copy.delivered() : null;
     }
 
-    /** Requests up to this version may be answered as admitted, since every later opening keeps them. It is 0 except for an owner. */
-    public long admittedVersion() {
-        return tenure instanceof ChainWriter writer ? writer.appender().baseVersion() : 0;
-    }
-
     /** The owner's delivered and planned ledgers; null unless it owns the site. */
     public @Nullable Chain chain() {
         return tenure instanceof ChainWriter writer ? writer.chain() : null;

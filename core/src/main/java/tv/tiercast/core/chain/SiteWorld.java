@@ -18,9 +18,6 @@ import tv.tiercast.protocol.site.SiteRequest;
 
 /** The agent around a {@link SiteSteward}. No method calls back into the steward. */
 public interface SiteWorld {
-    /** The {@link #heldNumber} of a viewer that names none, but reads its assignment from the answers to its calls. */
-    long ASKS_WHAT_IT_HOLDS = -1;
-
     /** Site time. */
     long nowMs();
 
@@ -61,14 +58,6 @@ public interface SiteWorld {
 
     /** The requests with a higher {@code seq}, in order. One stays until a delivered record has settled it. */
     List<SiteRequest> requestsAfter(long seq);
-
-    /**
-     * The highest assignment number that the viewer has said it holds since {@link #onGranted}. If it has not said, that is 0
-     * or {@link #ASKS_WHAT_IT_HOLDS}.
-     */
-    default long heldNumber(long viewer) {
-        return 0;
-    }
 
     /** False once the site's turn on its lane is over. */
     boolean hasTimeToPlan();

@@ -48,12 +48,6 @@ public final class Steps {
         return onlyLowers(record) || record.getVersion() != record.getParent() + 1;
     }
 
-    static boolean admitsAnyone(SiteRecord record) {
-        return record.getThroughSeq() > 0
-                && record.getChangesList().stream()
-                        .anyMatch(change -> !change.getGone() && change.getPriorityValue() != 0);
-    }
-
     /** Whether it must pass for a {@code CutRecord}. */
     static boolean onlyLowers(SiteRecord record) {
         return record.getEarly() || record.hasCohorts();

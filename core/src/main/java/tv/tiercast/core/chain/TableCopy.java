@@ -184,9 +184,10 @@ final class TableCopy {
         return forwardersEpoch > writingEpoch();
     }
 
-    /** The agent has sent this step to the forwarder as the owner. */
-    void onSent(long version) {
-        ownVersion = version;
+    /** The agent has sent this opening to the forwarder. */
+    void onSent(Ledger opened) {
+        ownVersion = opened.version();
+        unconfirmed = opened;
     }
 
     /** Takes the ledger back from an owner that has ended. */

@@ -282,9 +282,6 @@ final class TailInstaller {
             room.onDelivered(version);
             appender.onDelivered(version);
             appender.date(records);
-            if (records.stream().anyMatch(Steps::admitsAnyone)) {
-                appender.onAnswersWaiting();
-            }
             if (early) {
                 appender.onCutDelivered(records.get(0).getParent(), version);
             }

@@ -24,20 +24,6 @@ public final class RecentRefusals {
         byViewer = new RecentByViewer<>(original.byViewer);
     }
 
-    /** Stands for a request that is not in effect, but that a lost disk may have delivered. Nobody may call it refused. */
-    public static Refusal withdrawal(long viewer, long requestKey, int channel) {
-        return Refusal.newBuilder()
-                .setViewer(viewer)
-                .setRequestKey(requestKey)
-                .setChannel(channel)
-                .setReason(Reason.AGENT_CHANGED)
-                .build();
-    }
-
-    public static boolean isWithdrawal(@Nullable Refusal refusal) {
-        return refusal != null && refusal.getReason() == Reason.AGENT_CHANGED;
-    }
-
     /** Null unless the viewer's last refusal is remembered, and is of this request. */
     public @Nullable Refusal of(long viewer, long requestKey) {
         KeptRefusal last = byViewer.get(viewer);

@@ -20,6 +20,7 @@ import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
@@ -315,20 +316,32 @@ final class ChainJudge {
             Place was = earlier.get(viewer);
             boolean sameCatalog = before.configVersion() == after.configVersion();
             if (!lost && sameCatalog && was != null && was.channel == place.channel && was.kbps > 0) {
-                require(place.kbps <= was.kbps, "an opening raised a viewer unmeasured", viewer);
+                require(place.kbps <= mostKbps(viewer, was, before), "an opening raised a viewer unmeasured", viewer);
             }
         });
         site.viewers.forEach(viewer -> judgeHeardPlace(viewer, after));
         lost = false;
     }
 
-    /** With room for all, an opening takes back nothing that a viewer which speaks had heard when it was made. */
+    /** After a forwarder's restart, an opening may deliver a tier that was stored for the viewer since, but not over a fallback. */
+    private int mostKbps(long viewer, Place was, Ledger before) {
+        if (!restarted || fallbacks.contains(Contents.of(before))) {
+            return was.kbps;
+        }
+        return stored.stream()
+                .filter(version -> version > before.version())
+                .flatMap(version -> written.get(version).getRecord().getChangesList().stream())
+                .filter(change -> change.getViewer() == viewer && change.getChannel() == was.channel)
+                .mapToInt(Change::getKbps)
+                .reduce(was.kbps, Math::max);
+    }
+
+    /** With room for all, an opening takes back nothing that a viewer had heard when it was made. */
     private void judgeHeardPlace(ModelViewer viewer, Ledger opened) {
         int slot = opened.slotOf(viewer.id);
         Ledger logged = loggedBefore.get(opened.version());
         int was = logged == null ? Ledger.NONE : logged.slotOf(viewer.id);
-        if (!viewer.silent
-                && slot != Ledger.NONE
+        if (slot != Ledger.NONE
                 && was != Ledger.NONE
                 && logged.number(was) == viewer.number
                 && heardBefore.get(opened.version()).contains(viewer.number)

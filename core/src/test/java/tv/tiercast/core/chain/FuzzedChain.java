@@ -35,7 +35,6 @@ final class FuzzedChain {
         for (int count = 2 + random.nextInt(7); count > 0; count--) {
             site.addViewer(DEVICES[random.nextInt(DEVICES.length)], Priority.forNumber(1 + random.nextInt(4)));
         }
-        site.viewers.get(0).silent = seed % 3 == 0;
         for (int count = 0; count < mix.agents; count++) {
             site.startAgent();
         }

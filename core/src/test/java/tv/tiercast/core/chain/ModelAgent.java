@@ -316,14 +316,6 @@ final class ModelAgent implements SiteWorld {
     }
 
     @Override
-    public long heldNumber(long id) {
-        return site.viewers.stream()
-                .filter(viewer -> viewer.id == id && !viewer.silent)
-                .mapToLong(viewer -> viewer.number)
-                .sum();
-    }
-
-    @Override
     public boolean hasTimeToPlan() {
         return recordsLeft-- > 0;
     }

@@ -16,7 +16,6 @@ final class ModelDesk {
 
     private final ModelSite site;
     private final List<Queued> queue = new ArrayList<>();
-    private final Map<Request, Long> firstShownIn = new HashMap<>();
     private long lastSeq;
 
     ModelDesk(ModelSite site) {
@@ -37,7 +36,6 @@ final class ModelDesk {
     /** Viewers ask again, and the new ledger then says what became of their requests. */
     void onOpened() {
         queue.clear();
-        firstShownIn.clear();
     }
 
     void onDelivered(Ledger delivered) {
@@ -58,13 +56,8 @@ final class ModelDesk {
         if (slot != Ledger.NONE
                 ? delivered.requestKey(slot) == request.key
                 : delivered.departures().keyOf(viewer.id) == request.key) {
-            if (slot == Ledger.NONE
-                    || agent.steward.admittedVersion() >= firstShownIn.merge(request, delivered.version(), Math::min)) {
-                viewer.hear(delivered);
-                site.answer(request, true);
-            }
-        } else if (RecentRefusals.isWithdrawal(refusal)) {
-            site.withdraw(request);
+            viewer.hear(delivered);
+            site.answer(request, true);
         } else if (refusal != null) {
             site.answer(request, false);
         } else if (agent.surroundings().cutOff() && (queued == null || agent.mayRefuse(queued.message.getSeq()))) {

@@ -137,12 +137,6 @@ final class ModelSite {
         judge.onAnswered(request, admitted);
     }
 
-    /** Nobody can say what became of the request, so its viewer makes a new one. */
-    void withdraw(Request request) {
-        request.viewer.withdrawn = request;
-        ask(request.viewer, request.channel);
-    }
-
     void tell(Ledger ledger) {
         judge.onTold(ledger);
         viewers.forEach(viewer -> viewer.hear(ledger));

@@ -28,10 +28,6 @@ final class ModelViewer {
     Request pending;
     Request admitted;
     Request refused;
-    Request withdrawn;
-
-    /** It says nothing of what it holds. */
-    boolean silent;
 
     long number;
     int channel;

@@ -63,29 +63,26 @@ class OpeningTest extends ScriptedChain {
     }
 
     @Test
-    void aRaiseInTheLogIsNotDeliveredUnmeasured() {
-        lowerLink(tv, 800);
-        tv.link = ModelSite.FAST;
-        await(() -> kbpsIn(shard.end(), tv) == GOAL_KBPS);
-
-        await(startAllAgain(0)::owns);
-
-        assertThat(deliveredKbps(tv)).isEqualTo(800);
-    }
-
-    @Test
     void theTiersOfTwoLedgersAreFittedToTheGroupsAllowed() {
         site.configure(network -> network.getPolicyBuilder().setMaxGroups(1));
         lowerLink(tv, 800);
-        watch(newcomer, 1);
+        standby();
         owner.toForwarder.hold(true);
         tv.link = ModelSite.FAST;
-        await(() -> kbpsIn(shard.end(), tv) == GOAL_KBPS && kbpsIn(shard.end(), newcomer) == GOAL_KBPS);
-        newcomer.silent = true;
+        Request join = site.ask(newcomer, 1);
+        await(() -> kbpsIn(shard.end(), tv) == GOAL_KBPS && holds(shard.end(), join));
+        owner.toForwarder.clear();
+        run(10);
+        owner.kill();
+        ModelAgent standby = site.agents.get(1);
+        site.readLink(700);
+        await(() -> tv.kbps == LOWEST_KBPS);
+        standby.kill();
+        site.readLink(ModelShard.UPLINK_KBPS);
 
-        await(startAllAgain(0)::owns);
+        await(startAllAgain(forwarder.ownDisk())::owns);
 
-        assertThat(deliveredKbps(newcomer)).isEqualTo(deliveredKbps(tv)).isEqualTo(800);
+        assertThat(deliveredKbps(newcomer)).isEqualTo(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
     }
 
     @Test
@@ -103,7 +100,7 @@ class OpeningTest extends ScriptedChain {
         successor.kill();
         startAllAgain(forwarder.ownDisk());
 
-        await(() -> newcomer.withdrawn == join && newcomer.admitted != null);
+        await(() -> newcomer.admitted == join);
     }
 
     @Test
@@ -167,46 +164,21 @@ class OpeningTest extends ScriptedChain {
         await(() -> critical.refused == join);
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-    void norAfterTheForwardersRestartEvenIfALostDiskHadDeliveredIt(boolean delivered, boolean changesChannel) {
-        ModelViewer critical = site.addViewer("tv", Priority.CRITICAL);
-        if (changesChannel) {
-            watch(critical, 1);
-        }
-        int disk = forwarder.ownDisk();
-        Request request = site.ask(critical, 2);
-        await(() -> holds(delivered ? forwarder.table : shard.end(), request));
-        owner.kill();
-        site.readLink(LOWEST_KBPS);
-
-        await(startAllAgain(disk)::owns);
-
-        assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
-        await(() -> critical.withdrawn == request && critical.refused != null);
-        assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
-    }
-
     @Test
-    void nobodyIsAdmittedUntilTheControllersKnowOfTheDelivery() {
+    void aRequestIsAdmittedAfterOneCommit() {
         Request join = site.ask(newcomer, 2);
         await(() -> holds(shard.end(), join));
         owner.sendsToControllers = false;
-        run(1_000);
-        assertThat(holds(forwarder.table, join)).isTrue();
-        assertThat(newcomer.pending).isSameAs(join);
-
-        owner.sendsToControllers = true;
 
         await(() -> newcomer.admitted == join);
-        assertThat(holds(shard.base(), join)).isTrue();
+
+        assertThat(holds(shard.base(), join)).isFalse();
     }
 
     @Test
-    void aSilentViewersChannelChangeIsNotDeliveredAboveALinkThatKeepsShrinking() {
+    void aStoredChannelChangeIsNotDeliveredAboveALinkThatKeepsShrinking() {
         watch(newcomer, 1);
         Request change = storeUnheard(newcomer, 2);
-        newcomer.silent = true;
         owner.kill();
         site.readLink(5_000);
         ModelAgent successor = startAllAgain(forwarder.ownDisk());
@@ -231,50 +203,6 @@ class OpeningTest extends ScriptedChain {
         assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
     }
 
-    @Test
-    void norDoesItIfTheForwarderHasRestartedToo() {
-        storeACutThatEnds();
-
-        await(startAllAgain(forwarder.ownDisk())::owns);
-
-        assertThat(deliveredKbps(tv)).isEqualTo(tv.kbps).isEqualTo(GOAL_KBPS);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void aStoredCutThatWasHeardOutlastsTheDiskUntilItsViewerIsMeasured(boolean silent) {
-        int disk = forwarder.ownDisk();
-        site.readLink(5_000);
-        await(() -> tv.kbps == 4_500);
-        owner.sendsToControllers = false;
-        await(() -> kbpsIn(shard.end(), tv) == 4_500);
-        owner.kill();
-        tv.silent = silent;
-        site.readLink(ModelShard.UPLINK_KBPS);
-
-        await(startAllAgain(disk)::owns);
-
-        assertThat(deliveredKbps(tv)).isEqualTo(tv.kbps).isEqualTo(4_500);
-        await(() -> tv.kbps == GOAL_KBPS && deliveredKbps(tv) == GOAL_KBPS);
-    }
-
-    /** The log and the disk are those of the last test, in which the silent viewer listens to the lower group. */
-    @Test
-    void onlyAViewerThatSaysNothingKeepsAMoveThatWasNeverDelivered() {
-        watch(newcomer, 1);
-        run(1_000);
-        storeACutThatEnds();
-        newcomer.silent = true;
-
-        await(startAllAgain(forwarder.ownDisk())::owns);
-
-        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
-        assertThat(deliveredKbps(newcomer)).isEqualTo(4_500);
-        OpenBug.breaks(
-                "A silent viewer's stored move is carried out, though it was never delivered.",
-                () -> assertThat(deliveredKbps(newcomer)).isEqualTo(GOAL_KBPS));
-    }
-
     private void storeACutThatEnds() {
         owner.toForwarder.hold(true);
         site.readLink(5_000);
@@ -283,43 +211,6 @@ class OpeningTest extends ScriptedChain {
         run(10);
         owner.toForwarder.clear();
         owner.kill();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0, false", "0, true", "210, false", "210, true"})
-    void aRaiseThatWasHeardOutlastsTheTableAndAllAgents(long afterMs, boolean silent) {
-        lowerLink(tv, 800);
-        tv.link = ModelSite.FAST;
-        await(() -> tv.kbps == GOAL_KBPS);
-        tv.silent = silent;
-        run(afterMs);
-
-        await(startAllAgain(0)::owns);
-
-        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
-    }
-
-    /** The log and the disk are those of {@link #aRaiseInTheLogIsNotDeliveredUnmeasured}. */
-    @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void onADiskFromJustBeforeItOnlyItsViewerCanShowThatItWasDelivered(boolean silent) {
-        lowerLink(tv, 800);
-        run(1_000);
-        int disk = forwarder.ownDisk();
-        tv.link = ModelSite.FAST;
-        await(() -> tv.kbps == GOAL_KBPS);
-        tv.silent = silent;
-
-        await(startAllAgain(disk)::owns);
-
-        if (silent) {
-            assertThat(deliveredKbps(tv)).isEqualTo(tv.kbps).isEqualTo(800);
-            OpenBug.breaks(
-                    "A silent viewer's last raise is taken back, though it has heard of it.",
-                    () -> assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS));
-        } else {
-            assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
-        }
     }
 
     @Test
@@ -484,35 +375,16 @@ class OpeningTest extends ScriptedChain {
         assertThat(shard.keeper.isInForce(shard.keeper.declared().revision())).isTrue();
     }
 
-    @ParameterizedTest
-    @CsvSource({"CRITICAL, false", "BASIC, false", "CRITICAL, true"})
-    void aJoinThatItsOwnerNeverAnsweredIsJudgedAgainAfterTheForwardersRestart(Priority priority, boolean emptyDisk) {
-        standby();
-        ModelViewer joiner = site.addViewer("tv", priority);
-        owner.toForwarder.hold(true);
-        Request join = site.ask(joiner, 2);
-        await(() -> !owner.toForwarder.isEmpty());
-
-        forwarder.restart(emptyDisk ? 0 : forwarder.ownDisk());
-        site.readLink(LOWEST_KBPS);
-        owner.toForwarder.hold(false);
-        await(() -> joiner.pending == null);
-
-        assertThat(joiner.withdrawn).isSameAs(join);
-        assertThat(joiner.refused).isNotNull();
-        assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
-    }
-
     @Test
-    void aWithdrawnCutThatNeverReachedTheForwarderMovesNobodyAfterItsRestart() {
-        owner.toForwarder.hold(true);
+    void aCutThatItsOwnerNeverSentMovesNobodyAfterTheForwardersRestart() {
+        site.tripMs = 300;
+        run(1_000);
         shard.declare(5_000);
         await(() -> kbpsIn(shard.end(), tv) == 4_500);
         shard.declare(ModelShard.UPLINK_KBPS);
-        run(100);
+        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
 
         forwarder.restart(forwarder.ownDisk());
-        owner.toForwarder.hold(false);
         await(() -> owner.openings == 2);
 
         assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
@@ -531,44 +403,6 @@ class OpeningTest extends ScriptedChain {
         await(() -> owner.openings == 2);
 
         assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
-    }
-
-    @Test
-    void aJoinThatAnOldDiskLostBeforeItWasConfirmedIsNotRefusedAndHarmsNobody() {
-        int oldDisk = forwarder.ownDisk();
-        owner.forwarderEvents.hold(true);
-        Request join = site.ask(newcomer, 2);
-        ModelViewer neighbour = site.addViewer("tv", Priority.STANDARD);
-        Request fitting = site.ask(neighbour, 1);
-        await(() -> holds(forwarder.table, join) && holds(forwarder.table, fitting));
-
-        forwarder.restart(oldDisk);
-        site.readLink(LOWEST_KBPS);
-        owner.forwarderEvents.hold(false);
-        await(() -> newcomer.refused != null && neighbour.admitted != null);
-
-        assertThat(newcomer.withdrawn).isSameAs(join).isNotSameAs(newcomer.refused);
-        assertThat(newcomer.number).as("it has heard no assignment").isZero();
-        assertThat(holds(forwarder.table, join)).isFalse();
-        assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
-    }
-
-    @Test
-    void norDoesALaterAgentRefuseIt() {
-        site.refusesEarlierRequests = true;
-        int oldDisk = forwarder.ownDisk();
-        owner.forwarderEvents.hold(true);
-        Request join = site.ask(newcomer, 2);
-        await(() -> holds(forwarder.table, join));
-        newcomer.pending = null;
-        forwarder.restart(oldDisk);
-        owner.forwarderEvents.hold(false);
-        await(() -> owner.openings == 2);
-
-        await(startAllAgain(0)::owns);
-        newcomer.pending = join;
-
-        await(() -> newcomer.withdrawn == join);
     }
 
     @Test

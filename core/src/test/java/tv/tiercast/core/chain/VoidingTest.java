@@ -59,7 +59,7 @@ class VoidingTest extends ScriptedChain {
 
         startAllAgain(forwarder.ownDisk());
 
-        await(() -> newcomer.withdrawn == join && newcomer.admitted != null);
+        await(() -> newcomer.admitted == join);
     }
 
     @Test

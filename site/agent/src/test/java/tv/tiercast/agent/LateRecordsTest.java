@@ -206,8 +206,7 @@ class LateRecordsTest extends SiteThatPlans {
         rig.run(1_000);
         viewer.ask(6);
 
-        rig.await("the new channel", limitMs, () -> viewer.assignment.getChannel() == 6);
-        assertThat(viewer.outcome(controllers.commitMs + 20).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(viewer.outcome(limitMs).getOutcome()).isEqualTo(ADMITTED);
         assertThat(controllers.log)
                 .filteredOn(record -> record.getVersion() == viewer.assignment.getNumber())
                 .singleElement()

@@ -21,8 +21,6 @@ class LongTailTest extends SiteThatPlans {
             controllers.term++;
         }
 
-        assertThat(askers).allMatch(asker -> rig.holdings.containsKey(asker.id));
-        rig.run(controllers.commitMs);
         assertThat(askers).allMatch(asker -> asker.settled.getOutcome() == Answer.Outcome.ADMITTED);
         assertThat(controllers.appends).flatMap(SiteAppend::getStepsList).hasSize(10);
     }

@@ -68,10 +68,7 @@ class ReopeningTest extends SiteThatPlans {
         rig.await("the grant", 2_000, () -> controllers.owner().getEpoch() == 2);
         viewer.hints.clear();
 
-        viewer.ask(6);
-
-        rig.await("the new channel", 2_000, () -> viewer.assignment.getChannel() == 6);
-        assertThat(viewer.outcome(controllers.commitMs + 20).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
         assertThat(viewer.hints).isEmpty();
     }
 

@@ -5,7 +5,7 @@ import static tv.tiercast.checker.Story.chainOfTwo;
 import static tv.tiercast.checker.Story.holds;
 import static tv.tiercast.protocol.ledger.Reason.BUDGET;
 import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
-import static tv.tiercast.protocol.ledger.Reason.PRIORITY;
+import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
 import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
 
 import java.util.List;
@@ -16,18 +16,22 @@ import tv.tiercast.checker.history.Fault;
 
 /** The snapshot with which an owner starts is a decision like any other. In each test the first story is allowed. */
 class JudgedOpeningsTest {
-    @Test
-    void oneMayLeaveAnUnmeasuredViewerWhereItIsThoughALoweringWasStored() {
-        for (int openedKbps : new int[] {1_500, 4_500}) {
-            Story story =
-                    Story.ofChain().at(1).joins(4, 2, 1_500).fallsSilent(4).waitsUntil(10);
-            story.commits(holds(4, 2, 400, PRIORITY)).stores().restartsForwarder("empty");
+    @ParameterizedTest
+    @CsvSource({
+        "true, true, 50000, true",
+        "false, true, 50000, false",
+        "true, false, 50000, false",
+        "true, true, 2000, false"
+    })
+    void aRaiseMayComeLateOnlyIfItWasStoredOnFreshGroundsAndTheForwarderHasRestarted(
+            boolean restarts, boolean stored, int linkKbps, boolean allowed) {
+        Story story = Story.ofChain().at(1).measures(4, linkKbps).joins(1, 1, 4_500).joins(4, 2, 1_500);
+        story.waitsUntil(10).fallsSilent(4);
+        story = stored ? story.commits(holds(4, 2, 4_500, RECOVERY)) : story;
+        story.grants().fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 8);
+        story = restarts ? story.restartsForwarder("kept").returnsWithItsTable() : story;
 
-            assertThat(story.reopensEmptyDisk(holds(4, 2, openedKbps, REQUESTED))
-                            .broken()
-                            .contains("fresh"))
-                    .isEqualTo(openedKbps > 1_500);
-        }
+        assertThat(opens(story.at(20), 4_500, 4_500).broken().contains("fresh")).isEqualTo(!allowed);
     }
 
     @Test
@@ -148,35 +152,29 @@ class JudgedOpeningsTest {
                 .containsExactly("never_dropped");
     }
 
-    @Test
-    void itMayWithdrawAStoredChannelChangeThatWasNeverDelivered() {
-        for (int kbps : new int[] {1_500, 4_500}) {
-            Story story = Story.ofChain().at(1).joins(1, 1, 4_500).joins(4, 2, 1_500);
-            story.asks(4, 3).commits(holds(4, 3, 4_500, REQUESTED)).grants().restartsForwarder("kept");
-            assertThat(opens(story, 4_500, kbps).broken().contains("fresh")).isEqualTo(kbps > 1_500);
-        }
+    @ParameterizedTest
+    @CsvSource({"true, true, true", "false, true, false", "true, false, false"})
+    void butOneThatWasStoredBeforeTheForwardersRestartCountsAsMadeBeforeTheCut(
+            boolean restarts, boolean stored, boolean allowed) {
+        Story story = chainOfTwo().budget(20_000).linkReads(20_000).delivers().asks(2, 3);
+        story = stored ? story.commits(holds(2, 3, 400, REQUESTED)) : story;
+        story.grants().linkReads(800).budget(800);
+        story = restarts ? story.restartsForwarder("kept").returnsWithItsTable() : story;
+
+        story.opens(holds(1, 1, 400, BUDGET), holds(4, 2, 0, BUDGET), holds(2, 3, 400, REQUESTED));
+
+        assertThat(story.broken()).isEqualTo(allowed ? List.of() : List.of("never_dropped"));
     }
 
     @ParameterizedTest
-    @CsvSource({"empty, false, true", "empty, true, false", "kept, false, false"})
-    void aDeliveredOneOnlyIfItWasLostUnheard(String disk, boolean heard, boolean allowed) {
+    @CsvSource({"empty, false", "empty, true", "kept, false"})
+    void itTakesNoDeliveredChannelChangeBack(String disk, boolean heard) {
         Story story = chainOfTwo().asks(4, 3);
         story = heard
                 ? story.delivers(holds(4, 3, 4_500, REQUESTED))
                 : story.deliversUntold(holds(4, 3, 4_500, REQUESTED));
         story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1).restartsForwarder(disk);
-        assertThat(opens(story.grants(), 4_500, 4_500).broken().contains("durable"))
-                .isEqualTo(!allowed);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"empty, false, true", "empty, true, false", "kept, false, false"})
-    void theSameHoldsForADeliveredCut(String disk, boolean heard, boolean allowed) {
-        Story story = chainOfTwo().linkReads(5_000).budget(5_000);
-        story = heard ? story.delivers(holds(4, 2, 400, BUDGET)) : story.deliversUntold(holds(4, 2, 400, BUDGET));
-        story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1).restartsForwarder(disk);
-        story.grants().linkReads(10_000).budget(10_000);
-        assertThat(opens(story, 4_500, 4_500).broken().contains("fresh")).isEqualTo(!allowed);
+        assertThat(opens(story.grants(), 4_500, 4_500).broken()).contains("durable");
     }
 
     @Test

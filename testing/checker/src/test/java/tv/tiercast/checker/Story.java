@@ -270,6 +270,11 @@ final class Story {
         return shows(delivery().setWhole(true).setVersion(0)).grants().reopens(moved);
     }
 
+    /** The forwarder is back with all that it had delivered. Call it after {@link #voids} or {@link #grants}. */
+    Story returnsWithItsTable() {
+        return shows(delivery().setWhole(true).setVersion(parent).addAllHoldings(table.values()));
+    }
+
     /** The owner cuts without waiting for the controllers. */
     Story cutsEarly(long kbps, Holding.Builder... holdings) {
         return budget(kbps)

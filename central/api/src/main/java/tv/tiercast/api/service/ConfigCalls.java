@@ -260,21 +260,21 @@ public final class ConfigCalls {
                 .mapToInt(SiteSummary::getSite));
         SiteSet watched = counted.size() > 0
                 ? counted
-                : watchedJustNow(sitesThat(view, site -> next.find(site.getSite()) == null && site.getConnected()));
+                : watchedJustNow(sitesThat(view, site -> next.find(site.getSite()) == null && site.getOwner().getEpoch() != 0));
         if (watched.size() > 0) {
             throw ApiException.conflict("this would remove sites that still have viewers, or may have: " + watched
                     + ". Keep them in the network until they are empty");
         }
     }
 
-    /** A site admits a viewer a moment before the counts have it, but a copy waits for the owner's word. */
+    /** A site admits a viewer once that is stored, and the counts have it only when they hear of its delivery. */
     private SiteSet watchedJustNow(SiteSet sites) {
         List<Supplier<SiteCopy>> copies = sites.stream()
                 .mapToObj(new ShardQueries(backend).copies()::vouched)
                 .toList();
         return SiteSet.of(copies.stream()
                 .map(copy -> copy.get().getLedger())
-                .filter(ledger -> ledger.getViewerCount() > 0)
+                .filter(ledger -> ledger.getViewerCount() > 0 || ledger.getUnconfirmedCount() > 0)
                 .mapToInt(SiteSnapshot::getSite));
     }
 

@@ -35,9 +35,6 @@ final class ChainCourier {
     private int claims;
     private @Nullable Claim lastClaim;
 
-    /** The relay that has just brought a receipt which the leader had not. The report of that delivery goes the same way. */
-    private @Nullable ControllerLink detour;
-
     // One append at a time is timed.
     private boolean timing;
     private long timedMs;
@@ -63,8 +60,7 @@ final class ChainCourier {
         return Math.min(LONGEST_PATIENCE_MS, waitMs) + bytes / BYTES_PER_MS;
     }
 
-    void onReceipt(ControllerLink from, long nowMs) {
-        detour = repeats > 0 && route != null && !from.equals(route.link()) ? from : null;
+    void onReceipt(long nowMs) {
         if (timing) {
             shard.get().answeredAfter(nowMs - timedMs);
         }
@@ -108,11 +104,6 @@ final class ChainCourier {
         }
         timedMs = timing ? timedMs : nowMs;
         timing = true;
-        ControllerLink proven = detour;
-        detour = null;
-        if (proven != null && !repeat && message.getAppend().getStepsCount() == 0) {
-            proven.send(message.setRelay(true).build());
-        }
         // Through a relay, an inquiry would overtake the steps that a busy leader has yet to take in.
         boolean hedges =
                 late && (message.getAppend().getInquiry() == 0 || way.link().stillHolds(nowMs));

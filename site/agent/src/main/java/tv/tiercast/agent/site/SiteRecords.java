@@ -147,7 +147,7 @@ final class SiteRecords {
     }
 
     private void take(SiteReceipt receipt, ControllerLink from, long nowMs) {
-        courier.onReceipt(from, nowMs);
+        courier.onReceipt(nowMs);
         if (receipt.getBroken() == BrokenRule.UNFIT_STEP || receipt.getBroken() == BrokenRule.HISTORY_LOST) {
             site.lane
                     .log()
@@ -360,7 +360,6 @@ final class SiteRecords {
         summaryDue |= cuts.noticeDelivery(nowMs);
         Ledger tellable = steward.tellable();
         movesUntold |= tellable != null && told.follow(tellable, steward.isDoubted(), nowMs);
-        site.audience.admitThrough(steward.admittedVersion(), nowMs);
         if (movesUntold && actsForOwner()) {
             movesUntold = false;
             site.audience.tellLastMoves(nowMs);

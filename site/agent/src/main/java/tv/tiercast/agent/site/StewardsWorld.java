@@ -109,11 +109,6 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
-    public long heldNumber(long viewer) {
-        return site.reception().heldNumbers().of(viewer);
-    }
-
-    @Override
     public boolean hasTimeToPlan() {
         return records.isInTurn() && !awaitsSurvey() && lane.turns().take(site.id);
     }
@@ -205,7 +200,6 @@ final class StewardsWorld implements SiteWorld {
     @Override
     public void onGranted(Owner owner) {
         site.onGranted(owner);
-        site.reception().heldNumbers().listen();
     }
 
     @Override

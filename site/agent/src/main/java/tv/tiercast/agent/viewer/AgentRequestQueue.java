@@ -22,8 +22,7 @@ import tv.tiercast.protocol.viewer.ToViewer;
 
 /**
  * A site's unsettled requests. One that is still <em>waiting</em> can be refused here. Once it is <em>under way</em>,
- * with a sequence number, only an installed record settles it, and until then the viewer hears "pending". An admission also
- * waits until the controllers know of its delivery, so that an opening can withdraw any that neither they nor the table show.
+ * with a sequence number, only an installed record settles it, and until then the viewer hears "pending".
  */
 final class AgentRequestQueue {
     static final long PENDING_AFTER_MS = 500;
@@ -43,7 +42,6 @@ final class AgentRequestQueue {
     private final LongSupplier sleptUntilMs;
     private final WaitingRequests waiting = new WaitingRequests();
     private final Long2ObjectLinkedOpenHashMap<PendingRequest> underWay = new Long2ObjectLinkedOpenHashMap<>(0);
-    private final ArrayDeque<PendingRequest> delivered = new ArrayDeque<>(0);
     private final List<PendingRequest> inherited = new ArrayList<>();
     private final LateAnswers lateAnswers = new LateAnswers(this::reply);
     /** Those that have begun to wait since the last {@link #advance}. */
@@ -51,8 +49,6 @@ final class AgentRequestQueue {
 
     private @Nullable Reason lastObstacle;
     private long lastSeq;
-    private long openedVersion;
-    private boolean admitsInherited;
     private long pendingCheckMs;
 
     AgentRequestQueue(
@@ -83,7 +79,7 @@ final class AgentRequestQueue {
     }
 
     boolean isIdle() {
-        return !hasUnsent() && underWay.isEmpty() && delivered.isEmpty() && lateAnswers.isIdle();
+        return !hasUnsent() && underWay.isEmpty() && lateAnswers.isIdle();
     }
 
     boolean hasUnsent() {
@@ -128,7 +124,7 @@ final class AgentRequestQueue {
 
     /** The answer to a request made under another clock. If we are still catching up, the final one follows unasked. */
     Answer inherit(PendingRequest ask) {
-        if (canJudgeInherited() || !ViewerClock.ofAnOwner(ask.madeUnder)) {
+        if (site.caughtUp() || !ViewerClock.ofAnOwner(ask.madeUnder)) {
             return verdictOnInherited(ask, ask.arrivedMs).build();
         }
         if (ask.session.requests.inherited == null) {
@@ -139,17 +135,13 @@ final class AgentRequestQueue {
         return ask.pending().build();
     }
 
-    private boolean canJudgeInherited() {
-        return site.caughtUp() && admitsInherited;
-    }
-
     /** Starts the requests that can go, refuses those that must be, and keeps the others' viewers informed. */
     void advance(long nowMs) {
         if (!waiting.isEmpty()) {
             disposeOfWaiting(nowMs);
         }
         arrivals.clear();
-        if (!inherited.isEmpty() && canJudgeInherited()) {
+        if (!inherited.isEmpty() && site.caughtUp()) {
             inherited.forEach(first -> answerInherited(first.session, nowMs));
             inherited.clear();
         }
@@ -158,7 +150,6 @@ final class AgentRequestQueue {
             pendingCheckMs = nowMs + PENDING_AFTER_MS / 2;
             waiting.forEach(ask -> tellPendingIfLate(ask, nowMs));
             underWay.values().forEach(ask -> tellPendingIfLate(ask, nowMs));
-            delivered.forEach(ask -> tellPendingIfLate(ask, nowMs));
         }
     }
 
@@ -187,29 +178,13 @@ final class AgentRequestQueue {
         records.forEach(record -> record.getRefusalsList().forEach(no -> refusals.put(no.getViewer(), no)));
         while (!underWay.isEmpty() && underWay.firstLongKey() <= ledger.throughSeq()) {
             PendingRequest ask = underWay.removeFirst();
-
-            finish(ask, ledger, refusals.get(ask.session.viewer), nowMs);
-        }
-    }
-
-    /** The controllers know that this version was delivered. */
-    void admitThrough(long version, long nowMs) {
-        while (!delivered.isEmpty() && delivered.getFirst().deliveredVersion <= version) {
-            PendingRequest ask = delivered.removeFirst();
-            conclude(ask, ask.admitted(), nowMs);
-        }
-        if (!admitsInherited && openedVersion != 0 && version >= openedVersion) {
-            admitsInherited = true;
-            site.wake();
+            conclude(ask, outcome(ask, ledger, refusals.get(ask.session.viewer)), nowMs);
         }
     }
 
     /** An opening counts requests from 0 again. Those that it does not show are not in effect, and are planned anew. */
     void onOpened(Ledger opened, long nowMs) {
-        List<PendingRequest> earlier = new ArrayList<>(delivered);
-        earlier.addAll(underWay.values());
-        openedVersion = opened.version();
-        delivered.clear();
+        List<PendingRequest> earlier = new ArrayList<>(underWay.values());
         underWay.clear();
         lastSeq = 0;
         for (PendingRequest ask : earlier) {
@@ -219,30 +194,21 @@ final class AgentRequestQueue {
                     ? opened.departures().keyOf(ask.session.viewer) == ask.key()
                     : isCarriedOut(ask, opened);
             Refusal refusal = opened.refusals().of(ask.session.viewer, ask.key());
-            if (shown || (refusal != null && !RecentRefusals.isWithdrawal(refusal))) {
-                finish(ask, opened, null, nowMs);
+            if (shown || refusal != null) {
+                conclude(ask, outcome(ask, opened, refusal), nowMs);
             } else {
-                startAgain(ask, refusal, nowMs);
+                startAgain(ask, nowMs);
             }
         }
     }
 
-    private void startAgain(PendingRequest ask, @Nullable Refusal withdrawal, long nowMs) {
+    private void startAgain(PendingRequest ask, long nowMs) {
         Reason lapse = ask.lapse();
         if (lapse == null) {
             start(ask);
         } else {
             ask.seq = 0;
-            conclude(ask, refused(ask, withdrawal, lapse), nowMs);
-        }
-    }
-
-    private void finish(PendingRequest ask, Ledger ledger, @Nullable Refusal refusal, long nowMs) {
-        if (!ask.isOurs() && !ask.isLeave() && isCarriedOut(ask, ledger)) {
-            ask.deliveredVersion = ledger.version();
-            delivered.add(ask);
-        } else {
-            conclude(ask, outcome(ask, ledger, refusal), nowMs);
+            conclude(ask, ask.refused(lapse), nowMs);
         }
     }
 
@@ -309,11 +275,8 @@ final class AgentRequestQueue {
         waiting.clear();
         arrivals.clear();
         underWay.clear();
-        delivered.clear();
         inherited.clear();
         lastSeq = 0;
-        openedVersion = 0;
-        admitsInherited = false;
     }
 
     /** Only our own clock is worth the wait. After a takeover, a request has waited long enough. */
@@ -358,7 +321,6 @@ final class AgentRequestQueue {
         ask.session.requests.underWay = ask;
         ask.session.onRequest(!ask.keepsLadder());
         ask.seq = ++lastSeq;
-        ask.joins = !ask.session.isMember();
         underWay.put(ask.seq, ask);
     }
 
@@ -380,7 +342,8 @@ final class AgentRequestQueue {
         if (refusal == null) {
             return ask.refused(ifUnknown);
         }
-        if (RecentRefusals.isWithdrawal(refusal)) {
+        if (refusal.getReason() == Reason.AGENT_CHANGED) {
+            // That is how 0.7.0 stored a request that a lost disk may have delivered.
             return ask.pending().setReason(Reason.AGENT_CHANGED);
         }
         return ask.refused(refusal.getReason())

@@ -122,8 +122,8 @@ final class AssignmentAnnouncer {
     }
 
     private void send(Session session, ViewerEndpoint to, ToViewer.Builder message, boolean mayCall, long nowMs) {
-        if (session.awaitsAdmission() || (isLeftOut(session) && !to.isLossless())) {
-            // As if it were lost: the viewer asks again, or is reminded, once it has been admitted or parked.
+        if (isLeftOut(session) && !to.isLossless()) {
+            // As if it were lost: the viewer asks again, or is reminded, once it has been placed or parked.
             if (settles(message) || message.getAllFields().isEmpty()) {
                 session.toldMs = nowMs;
                 session.tellings++;

@@ -130,13 +130,7 @@ public final class Audience {
 
     /** Call it after {@link #onInstalled}, if that ledger is this agent's opening. */
     public void onOpened(Ledger opened, long nowMs) {
-        reception.heldNumbers().stopListening();
         queue.onOpened(opened, nowMs);
-    }
-
-    /** Answers the joins and channel changes that were delivered up to this version. */
-    public void admitThrough(long version, long nowMs) {
-        queue.admitThrough(version, nowMs);
     }
 
     /** Notes what earlier agents' requests came to, before any of ours can overwrite it. */
@@ -157,7 +151,6 @@ public final class Audience {
     /** Drops all that belongs to the old clock. */
     public void onNewClock() {
         boolean asked = queue.lastSeq() > 0 || queue.hasUnsent();
-        reception.heldNumbers().stopListening();
         queue.clear();
         announcer.clear();
         if (!reception.takeHadRequests() && !asked) {

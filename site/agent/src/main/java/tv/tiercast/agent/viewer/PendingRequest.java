@@ -43,13 +43,6 @@ final class PendingRequest {
     private final boolean tentative;
 
     long seq;
-
-    /** Its viewer was no member when it was given to the planner. */
-    boolean joins;
-
-    /** Of a delivered ledger that has carried it out. */
-    long deliveredVersion;
-
     boolean toldPending;
     boolean settled;
     private Reason end = Reason.LEFT;

@@ -63,7 +63,6 @@ final class SealedMoves implements Runnable {
         ViewerEndpoint to = session == null ? null : session.endpoint();
         if (session == null
                 || to == null
-                || session.awaitsAdmission()
                 || sessions.silentMs(session) > AssignmentAnnouncer.MAYBE_DARK_MS) {
             return; // the announcer tells it, without filling the port
         }

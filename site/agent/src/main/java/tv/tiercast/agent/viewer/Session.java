@@ -275,11 +275,6 @@ public final class Session extends SessionRow {
                 kbps(), ladder == null ? List.of() : ladder.config().getTiersList(), nowMs - raisedMs);
     }
 
-    /** Whether its join is delivered but may yet be withdrawn. It has no group to lose, so it hears of its place with the answer. */
-    boolean awaitsAdmission() {
-        return requests.underWay != null && requests.underWay.joins && isMember();
-    }
-
     Assignment assignment() {
         return Assignment.newBuilder()
                 .setNumber(number())

@@ -34,7 +34,6 @@ public final class ViewerMessageHandler {
     private final Keyring keyring;
     private final Standing site;
     private final FlatMessage scratch = new FlatMessage();
-    private final HeldNumbers heldNumbers = new HeldNumbers();
     private long firstVersion;
     private long installedVersion;
     private long gainedUs = 1;
@@ -58,10 +57,6 @@ public final class ViewerMessageHandler {
 
     public Keyring keyring() {
         return keyring;
-    }
-
-    public HeldNumbers heldNumbers() {
-        return heldNumbers;
     }
 
     /** The clock id that this viewer should use. */
@@ -269,7 +264,6 @@ public final class ViewerMessageHandler {
             return false;
         }
         noteHeld(session, message.getHeldNumber());
-        heldNumbers.onSaid(session.viewer, message.getHeldNumber());
         undoRacedMove(session, ticket, stampMs, from, nowMs);
         if (message.hasRequest()) {
             onRequest(session, ticket, message, from, nowMs);
@@ -291,7 +285,6 @@ public final class ViewerMessageHandler {
             return false;
         }
         noteHeld(session, report.heldNumber);
-        heldNumbers.onSaid(session.viewer, report.heldNumber);
         undoRacedMove(session, ticket, report.stampMs, from, nowMs);
         if (measure(session, report, Long.MAX_VALUE, nowMs)) {
             locate(session, ticket, report.stampMs, from);

@@ -244,9 +244,6 @@ final class WebProtocolAdapter {
         Ticket ticket = visit.proof.ticket();
         ViewerMessageHandler reception = receptionOf(visit);
         Credential credential = authenticate(reception, visit.proof, call.leaves());
-        if (!visit.proof.onlyReports() && !call.checksIn()) {
-            reception.heldNumbers().onAsked(ticket.viewer(), heldNumber); // also while the call cannot be answered
-        }
         // A datagram's receiver can tell a replaced agent by its epoch. A response is believed as it stands.
         if (lane.isIsolated(visit.site)) {
             throw new Rejection(

@@ -65,42 +65,11 @@ final class ChainFeed {
         }
         commits.expectOpening(snapshot.getVersion());
         log.forEach(this::carry);
-        if (site.isDoubted()) {
-            takeBackUnheard(snapshot);
-        }
         takeFallback();
         if (site.isInGap() && mayHaveCutUnseen(decision.getBudgetKbps())) {
             takeLowerings(snapshot);
         }
         open(decision);
-    }
-
-    /** An opening may start from an earlier place than the log's, if the later ones were never delivered, or lost unheard. */
-    private void takeBackUnheard(SiteSnapshot opening) {
-        List<Placement> back = new ArrayList<>();
-        commits.forEachPlace(opening, (viewer, to) -> {
-            Place earlier = viewer.committed().covers(to) ? null : earlierPlace(viewer, to);
-            if (earlier != null && !earlier.sameGroup(viewer.committed())) {
-                viewer.forgetRequestAfter(earlier);
-                back.add(CommitFeed.place(viewer, earlier, earlier, false));
-            }
-        });
-        if (!back.isEmpty()) {
-            commits.commit(Kind.FALLBACK, back);
-        }
-    }
-
-    /** The last such place that explains the opening's, or else the earliest on its channel. */
-    private @Nullable Place earlierPlace(ReplayedViewer viewer, Place opened) {
-        Place found = null;
-        for (int i = viewer.delivered().size() - 1; i >= 0; i--) {
-            Place place = viewer.delivered().get(i);
-            found = place.channel() == opened.channel() ? place : found;
-            if (place.covers(opened) || !site.mayHaveLostUnheard(viewer, place, commits.acceptedUs())) {
-                return found;
-            }
-        }
-        return opened.isMember() ? found : Place.NOWHERE;
     }
 
     private void takeLowerings(SiteSnapshot opening) {

@@ -305,18 +305,6 @@ public final class ReplayedSite {
         return doubted;
     }
 
-    /** Whether the forwarder's disk may have lost this delivery by that time, before the viewer had heard of it. */
-    public boolean mayHaveLostUnheard(ReplayedViewer viewer, Place place, long atUs) {
-        return place.isMember()
-                && viewer.heard().stream()
-                        .noneMatch(heard -> heard.number() >= place.number() && heard.sinceUs() < atUs - SLACK_US)
-                && outages()
-                        .any(
-                                place.sinceUs() - SLACK_US,
-                                atUs,
-                                span -> span.hits(Fault.Target.FORWARDER) && (span.spoiledDisk() || span.fullDisk()));
-    }
-
     void endDoubt() {
         doubted = false;
     }

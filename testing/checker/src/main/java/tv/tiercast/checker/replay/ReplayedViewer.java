@@ -165,11 +165,6 @@ public final class ReplayedViewer {
         committed = next;
     }
 
-    /** Such a request was withdrawn, so its guess entitles the viewer to nothing. */
-    void forgetRequestAfter(Place kept) {
-        requested = requested.number() > kept.number() ? Place.NOWHERE : requested;
-    }
-
     /** The rate of the group that it is leaving; 0 outside a handoff. */
     public int handoffKbps() {
         return handoffKbps;

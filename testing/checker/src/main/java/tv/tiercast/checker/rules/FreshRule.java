@@ -61,7 +61,6 @@ final class FreshRule implements PromiseRule {
                 && to.kbps() <= move.settledKbps();
         boolean up = to.kbps() > move.from().kbps()
                 && !takenBack
-                && !staysAsDelivered(commit, move)
                 && !site.mayBeLowestTier(to, move.viewer().device());
         if (!up
                 && !(to.kbps() < commit.presentKbps(move)
@@ -82,13 +81,6 @@ final class FreshRule implements PromiseRule {
                         link.mostKbps(),
                         Math.min(move.heldKbps(), move.viewer().place().kbps()));
         return up && !carried ? "no report of the last 5 s shows more than " + link.mostKbps() + " kbit/s" : null;
-    }
-
-    /** An opening that starts from the place which the viewer still has raises nobody. */
-    private static boolean staysAsDelivered(Commit commit, Placement move) {
-        return commit.kind() == Commit.Kind.FALLBACK
-                && !move.from().isForLink()
-                && move.to().equals(move.viewer().place());
     }
 
     private boolean mayHaveLostCut(Commit commit) {
@@ -162,12 +154,14 @@ final class FreshRule implements PromiseRule {
 
     private boolean needsMeasurement(DeliveryStep.Move move, DeliveryStep step) {
         Place to = move.to();
+        // An opening after a forwarder's restart delivers stored moves late. Its commits date them by their decisions.
+        if (step.bringsSnapshot()
+                && site.isDoubted()
+                && !site.outages().locallyCalm(step.acceptedUs() - UNSURE_US, step.acceptedUs())) {
+            return false;
+        }
         if (move.isDown()) {
-            // An opening keeps a stored lowering if the forwarder may have delivered it and lost it.
-            boolean unsure = step.bringsSnapshot()
-                    && site.isDoubted()
-                    && !site.outages().locallyCalm(step.acceptedUs() - UNSURE_US, step.acceptedUs());
-            return to.isForLink() && !unsure;
+            return to.isForLink();
         }
         return move.isUp()
                 && to.reason() != Reason.REQUESTED

@@ -14,12 +14,13 @@ import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
 
 /**
- * An opening has no measurements, so it raises nobody. It numbers every viewer anew, above all that any has heard. It parks
+ * An opening has no measurements, so it raises nobody, unless that raise was stored and the forwarder has restarted. It numbers every viewer anew, above all that any has heard. It parks
  * nobody for a request that the table shows was never delivered. {@code PriorityRule} judges whom it lowers.
  */
 final class OpeningRule implements PromiseRule {
     private final ReplayedSite site;
     private long lastNumber;
+    private boolean fellBack;
 
     OpeningRule(ReplayedSite site) {
         this.site = site;
@@ -40,8 +41,8 @@ final class OpeningRule implements PromiseRule {
                         commit.acceptedUs(),
                         "an opening parked it, and carried out a request that had never been delivered");
             }
-            // A stored raise may have been delivered in the forwarder's last moment.
-            if (site.isInGap()
+            // A stored raise may have been delivered in the forwarder's last moment, or to a disk that was lost.
+            if (site.isDoubted()
                     && move.staysOnChannel()
                     && move.to().kbps() > Math.max(move.from().kbps(), move.settledKbps())) {
                 checkRaise(move.viewer(), move.from(), move.to());
@@ -59,11 +60,13 @@ final class OpeningRule implements PromiseRule {
         }
         if (step.bringsSnapshot() && !step.afterGap()) {
             site.judge(Check.UNMEASURED_OPENING);
+            // After a restart its commits are judged instead, which know what was stored.
             step.moves().stream()
-                    .filter(DeliveryStep.Move::isUp)
+                    .filter(move -> move.isUp() && (fellBack || !site.isDoubted()))
                     .forEach(move -> checkRaise(move.viewer(), move.from(), move.to()));
         }
         lastNumber = site.table().number();
+        fellBack = site.table().fallbackNumber() != 0;
     }
 
     private void checkRaise(ReplayedViewer viewer, Place from, Place to) {

@@ -11,15 +11,6 @@ import tv.tiercast.checker.replay.Request;
 
 /** Matches what happened to a viewer with what it asked for. */
 final class RequestEffects {
-    private record Effect(Request request, Place place, int channelBefore) {
-        /** Whether it was lost with the forwarder's disk before its viewer had heard the place or a final answer. */
-        boolean isWithdrawnBy(Place later, ReplayedSite site, ReplayedViewer viewer) {
-            return later.channel() == channelBefore
-                    && request.settledUs() > later.sinceUs()
-                    && site.mayHaveLostUnheard(viewer, place, later.sinceUs());
-        }
-    }
-
     private RequestEffects() {}
 
     /**
@@ -31,26 +22,17 @@ final class RequestEffects {
         List<Request> requests = viewer.requests();
         int next = 0;
         int channel = 0;
-        Effect last = null;
         for (Place place : viewer.delivered()) {
             if (place.channel() == channel) {
                 continue;
             }
-            int channelBefore = channel;
             channel = place.channel();
-            boolean withdraws = last != null && last.isWithdrawnBy(place, site, viewer);
-            last = null;
-            if (withdraws) {
-                next--;
-                continue;
-            }
             int match = next;
             while (match < requests.size()
                     && (requests.get(match).isRefused() || !asksFor(requests.get(match), place))) {
                 match++;
             }
             if (match < requests.size()) {
-                last = new Effect(requests.get(match), place, channelBefore);
                 next = match + 1;
                 channel = requests.get(match).channel();
             } else {

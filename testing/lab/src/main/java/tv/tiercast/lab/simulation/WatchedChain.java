@@ -1,5 +1,6 @@
 package tv.tiercast.lab.simulation;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -76,18 +77,49 @@ final class WatchedChain {
         grantByOwner.put(grant.getAsker(), grant);
         // A repeat that comes after the owner has begun to write is not what it opens the site from.
         if (!proposed.containsKey(grant.getFirstVersion())) {
-            log.write(RunEvent.newBuilder()
-                    .setGranted(Granted.newBuilder()
-                            .setSite(site)
-                            .setEpoch(epoch)
-                            .addAllLog(grant.hasChain() ? decisionsOf(grant.getChain()) : List.of())));
+            writeGranted(epoch, grant.hasChain() ? decisionsOf(grant.getChain()) : List.of());
         }
     }
 
+    private void writeGranted(long epoch, List<Decision> decisions) {
+        log.write(RunEvent.newBuilder()
+                .setGranted(Granted.newBuilder().setSite(site).setEpoch(epoch).addAllLog(decisions)));
+    }
+
     void onAppend(SiteAppend append) {
-        if (grantByOwner.containsKey(append.getClockId())) {
-            append.getStepsList()
-                    .forEach(step -> requireSame(proposed, Steps.versionOf(step), step, "two steps bear version "));
+        SiteGrant grant = grantByOwner.get(append.getClockId());
+        if (grant == null) {
+            return;
+        }
+        for (ChainStep step : append.getStepsList()) {
+            if (step.hasOpening() && !proposed.containsKey(Steps.versionOf(step))) {
+                noteSource(grant, step.getSource(), append.getDeliveredVersion());
+            }
+            requireSame(proposed, Steps.versionOf(step), step, "two steps bear version ");
+        }
+    }
+
+    /** An owner that lives opens the site from the last step that it sent to the forwarder, and not from the log's end. */
+    private void noteSource(SiteGrant grant, long source, long deliveredVersion) {
+        List<ChainStep> granted = grant.getChain().getTailList();
+        boolean fromGrant = grant.hasChain()
+                ? source >= endOf(grant.getChain()) || (!granted.isEmpty() && source == granted.get(0).getSource())
+                : source <= deliveredVersion;
+        if (fromGrant) {
+            return;
+        }
+        ArrayDeque<ChainStep> tail = new ArrayDeque<>();
+        ChainStep step = proposed.get(source);
+        for (; step != null && step.hasRecord(); step = proposed.get(step.getRecord().getParent())) {
+            tail.addFirst(step);
+        }
+        if (step != null) {
+            writeGranted(
+                    grant.getOwner().getEpoch(),
+                    decisionsOf(StoredChain.newBuilder()
+                            .setBase(step.getOpening())
+                            .addAllTail(tail)
+                            .build()));
         }
     }
 

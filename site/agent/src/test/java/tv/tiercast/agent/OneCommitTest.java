@@ -12,46 +12,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.Reason;
 
 /** What viewers hear before the controllers know of a delivery, and what an opening then keeps. */
-class RecordsInDoubtTest extends SiteThatPlans {
-    @Test
-    void aJoinHearsNothingOfItsPlaceUntilTheControllersKnowOfTheDelivery() {
-        Player joiner = rig.player(2);
-        joiner.ask(5);
-        rig.await("the join to be stored", 500, () -> controllers.ledger.contains(2));
-        setQuorum(false);
-        rig.run(100);
-        rig.setCapacity(1_000);
-        rig.run(3_000);
-        assertThat(rig.holdings.get(2L).getKbps()).isEqualTo(800);
-        assertThat(joiner.settled).isNull();
-        assertThat(joiner.assignment.getNumber()).isZero();
-
-        setQuorum(true);
-
-        assertThat(joiner.outcome(500).getOutcome()).isEqualTo(ADMITTED);
-        assertThat(joiner.assignment.getKbps()).isEqualTo(800);
-    }
-
-    @Test
-    void aChannelChangeHearsOfItsGroupAtOnceSinceTheOldOneHasGone() {
-        viewer.ask(6);
-        rig.await("the change to be stored", 500, () -> controllers.ledger.channel(0) == 6);
+class OneCommitTest extends SiteThatPlans {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aRequestIsAdmittedThoughTheQuorumIsLostOnceItIsStored(int id) {
+        Player asker = id == 1 ? viewer : rig.player(id);
+        asker.ask(6);
+        rig.await("it to be stored", 500, () -> controllers.ledger.contains(id) && controllers.ledger.channel(id - 1) == 6);
         setQuorum(false);
 
-        rig.await("the new channel", 20, () -> viewer.assignment.getChannel() == 6);
-        rig.run(3_000);
-        assertThat(viewer.settled).isNull();
-        setQuorum(true);
-        assertThat(viewer.outcome(500).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(asker.outcome(20).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(asker.assignment.getChannel()).isEqualTo(6);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRaiseThatWasHeardOutlastsTheDiskAndTheAgent(boolean speaks) {
         var oldDisk = rig.forwarder.disk().copy();
-        if (!speaks) {
-            viewer.tune(6); // the log then shows that the disk is an old one
-        }
         controllers.raiseGoals();
         awaitTold(RAISED_KBPS, 200);
         viewer.reporting = speaks;
@@ -70,7 +47,7 @@ class RecordsInDoubtTest extends SiteThatPlans {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aJoinThatALostDiskMayHaveDeliveredIsNotRefusedAndParksNobody(boolean agentRestarts) {
+    void aJoinThatALostDiskMayHaveDeliveredIsAdmittedAndParksNoEqual(boolean agentRestarts) {
         var oldDisk = rig.forwarder.disk().copy();
         Player joiner = rig.player(2);
         joiner.ask(6);
@@ -87,12 +64,9 @@ class RecordsInDoubtTest extends SiteThatPlans {
         }
         rig.forwarder.restart();
 
-        assertThat(joiner.outcome(10_000).getReason()).isEqualTo(Reason.BUDGET);
-        assertThat(joiner.answers)
-                .filteredOn(answer -> (answer.getMadeUnder() ^ answer.getId()) == key)
-                .isNotEmpty()
-                .allMatch(answer -> answer.getOutcome() == PENDING);
-        assertThat(rig.holdings).containsOnlyKeys(1L);
+        assertThat(joiner.outcome(10_000).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(joiner.settled.getMadeUnder() ^ joiner.settled.getId()).isEqualTo(key);
+        assertThat(rig.holdings.get(2L).getKbps()).isZero();
         assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 400);
     }
 }

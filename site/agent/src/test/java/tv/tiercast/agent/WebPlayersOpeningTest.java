@@ -13,56 +13,39 @@ import tv.tiercast.simulator.SimDisk;
 import tv.tiercast.testing.OpenBug;
 
 /** A site's machine dies with a cut stored, and the cut ends. An HTTP player calls twice a second during the opening. */
-class WebPlayersInDoubtTest {
+class WebPlayersOpeningTest {
     private static final String REPORT = "{'bandwidth_kbps': 20000}";
 
     private final AgentRig rig = new AgentRig();
     private final ScriptedControllers controllers = rig.controllers;
     private final SimDisk.Copy diskBeforeTheCut;
 
-    WebPlayersInDoubtTest() {
+    WebPlayersOpeningTest() {
         post("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 20000}");
         rig.run(1_000);
         assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(JOIN_KBPS);
         diskBeforeTheCut = rig.forwarder.disk().copy();
     }
 
-    @Test
-    void aCutThatWasNeverDeliveredDoesNotMoveAPlayerThatOnlyReports() {
-        storeACutThatIsNotDelivered();
-
-        assertThat(kbpsAfterOpening("/v1/report", REPORT)).isEqualTo(JOIN_KBPS);
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norOneThatPolls(boolean emptyDisk) {
-        String poll = poll();
-        storeACutThatIsNotDelivered();
-        if (emptyDisk) {
-            rig.forwarder.disk().erase();
-        }
-
-        assertThat(kbpsAfterOpening(poll, "")).isEqualTo(JOIN_KBPS);
-    }
-
-    @Test
-    void aCutThatAPlayerSaysItHasHeardOutlastsTheDisk() {
+    void aCutThatAPlayerHasHeardOutlastsTheDiskWhetherOrNotItSaysSo(boolean polls) {
         String poll = deliverACutAndLoseTheDisk();
 
-        assertThat(kbpsAfterOpening(poll, "")).isEqualTo(800);
+        assertThat(kbpsAfterOpening(polls ? poll : "/v1/report", polls ? "" : REPORT))
+                .isEqualTo(800);
     }
 
     @Test
-    void aPlayerThatOnlyReportsCannotSaySo() {
-        deliverACutAndLoseTheDisk();
+    void oneThatWasOnlyStoredStandsUntilThePlayerIsMeasured() {
+        storeACutThatIsNotDelivered();
 
-        int kbps = kbpsAfterOpening("/v1/report", REPORT);
-
-        assertThat(kbps).isIn(800, JOIN_KBPS);
-        OpenBug.breaks(
-                "The last move of a player that names no number is lost with a disk from just before it.",
-                () -> assertThat(kbps).isEqualTo(800));
+        assertThat(kbpsAfterOpening("/v1/report", REPORT)).isEqualTo(800);
+        for (int calls = 0; calls < 60 && controllers.kbpsOf(1) == 800; calls++) {
+            post("/v1/report", REPORT);
+            rig.run(500);
+        }
+        assertThat(controllers.kbpsOf(1)).isGreaterThanOrEqualTo(JOIN_KBPS);
     }
 
     private void storeACutThatIsNotDelivered() {
