@@ -220,6 +220,7 @@ Read these first. They shaped the product most.
 - [baselines](baselines.md): Every doubt in the comparison goes to the baseline.
 - [library-contracts](library-contracts.md): What reading the code against its libraries and formats found.
 - [quick-ci](quick-ci.md): Every test class runs on cores and in a network of its own.
+- [one-round-trip](one-round-trip.md): A request is admitted after one commit, and an opening rolls stored steps forward.
 - [asking-the-viewers](asking-the-viewers.md): Admissions wait until a quorum knows of their delivery, and viewers say which moves they have heard.
 - [limits](limits.md): Cases that no design can mend have tests of what does hold.
 - [checking-the-chain](checking-the-chain.md): Each rule of the checker got a successor for sites that plan.

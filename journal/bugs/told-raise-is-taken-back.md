@@ -17,3 +17,5 @@ Keeping every silent viewer's raise was built first. It passed the tester's scri
 **A lead.** An owner could deliver an empty record before a raise at a quiet site, and hold the raise until the controllers know of that. Only a copy from within that one commit would then pass for the forwarder's own disk. It narrows the case without closing it, and was not built.
 
 **Cost.** After a disk that is known to be lost, a silent viewer can get a stored raise that was never delivered.
+
+**Closed in 0.8.0.** An opening now [rolls every stored step forward](../one-round-trip.md), and asks nobody. The tests above gave way to `RollingForwardTest` and `OneCommitTest`.

@@ -184,8 +184,8 @@ inline open(a) {
 #else
     tier = (VERSION(logBase[a]) <= i && (fellBack || i > logSource[a]) -> MIN(tier, TIER(sure)) : tier);
 #endif
-    keepsHeard = (heardNumber != NUMBER(logEnd[a]) && (heardNumber != logSource[a] || tier == TIER(logEnd[a])))
-        || MAX(VERSION(sure), VERSION(logBase[a])) > heardNumber || tier >= heardTier;
+    keepsHeard = (heardNumber != NUMBER(logEnd[a]) && (heardNumber != logSource[a] || tier == TIER(logEnd[a]))) ||
+        MAX(VERSION(sure), VERSION(logBase[a])) > heardNumber || tier >= heardTier;
     assert(keepsHeard);
     fate = OUTCOME(newest);
     tier = MIN(tier, LIMIT(revision[a]) - (fate == JOINED));

@@ -128,6 +128,7 @@ final class Appender {
 
     /** Takes the step of the {@link #nextVersion}, which voids all that follow its parent. */
     void add(ChainStep step) {
+        Invariants.require(Steps.versionOf(step) == nextVersion(), "each step takes the next version");
         long parent = step.getRecord().getParent();
         while (!unstored.isEmpty() && Steps.versionOf(unstored.get(unstored.size() - 1)) > parent) {
             unstored.remove(unstored.size() - 1);

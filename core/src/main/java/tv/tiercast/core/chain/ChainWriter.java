@@ -85,6 +85,9 @@ final class ChainWriter implements Tenure {
         if (installer.outcome() != Outcome.GOES_ON) {
             return installer.outcome();
         }
+        Invariants.require(
+                chain.base().version() <= sentVersion() && sentVersion() <= chain.end().version(),
+                "what was sent to the forwarder lies between the base and the end");
         if (parts.calls().isSaved()) {
             appender.onSaved(chain.base().budget().getRevision());
         }
@@ -297,6 +300,7 @@ final class ChainWriter implements Tenure {
                 .setParent(parent)
                 .setWallMs(world.wallMs())
                 .build());
+        Invariants.require(parent >= sentVersion(), "no void drops what was sent to the forwarder");
         if (record.getEarly()) {
             installer.sendEarly(step.getRecord());
         }

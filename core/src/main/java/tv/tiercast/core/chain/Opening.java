@@ -43,7 +43,7 @@ final class Opening {
         Ledger table = copy.table();
         Ledger delivered = copy.delivered();
         source = OpeningSource.of(copy, alone ? null : stored);
-        newest = source.ledger();
+        newest = source.lowerings().isEmpty() ? source.ledger() : source.ledger().amendedBy(source.lowerings());
         tableVersion = table.version();
         logged = stored == null ? null : stored.end();
         standbysCut = source.sure().equals(delivered) && delivered.version() > table.version()
@@ -53,6 +53,11 @@ final class Opening {
 
     OpeningSource source() {
         return source;
+    }
+
+    /** Before it is fitted. */
+    long loadKbps() {
+        return newest.loadKbps();
     }
 
     /** An older catalog would take away channels and tiers that viewers have. */
@@ -68,19 +73,22 @@ final class Opening {
             Function<Ledger, Budget> budgetFor,
             long siteNowMs,
             long wallMs) {
-        Ledger owned = new Ledger(newest);
+        Ledger owned = new Ledger(source.ledger());
         owned.apply(Steps.skipping(owned.site(), owned.version() + 1).toBuilder()
                 .setOwner(owner)
                 .addAllRenewals(lostTerms())
                 .setWallMs(wallMs)
                 .build());
-        Work work = Work.opening(budgetFor.apply(owned), standbysCut);
+        // Lowering some members of a group can add to the load, so no record may follow that but the fit.
+        Ledger start = source.lowerings().isEmpty() ? owned : owned.amendedBy(source.lowerings());
+        Work work = Work.opening(budgetFor.apply(start), standbysCut);
         UnaryOperator<Ledger> fitting = ledger -> {
             SiteRecord.Builder record = new SitePlanner().plan(ledger, catalog, new Measurements(), work, siteNowMs);
             ledger.apply(requireNonNull(record).setWallMs(wallMs).build());
             return ledger;
         };
-        Ledger opened = source.rollsForward() ? fitDoubtedLast(owned, fitting) : fitting.apply(owned);
+        Ledger opened = source.rollsForward() ? fitDoubtedLast(start, fitting) : fitting.apply(start);
+        Invariants.require(opened.size() == newest.size(), "an opening keeps every viewer");
         return opened.snapshot().toBuilder()
                 .setVersion(version)
                 .clearNumber()

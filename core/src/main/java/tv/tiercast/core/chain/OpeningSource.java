@@ -13,13 +13,14 @@ import tv.tiercast.protocol.ledger.Change;
  * table lacks may have been delivered, and its viewers told. Only a party that knows otherwise may drop such a step. Everyone
  * else rolls it forward, whole, which is why a request can be admitted after one commit.
  *
- * @param ledger has all that any viewer may have been told, apart from a cut that was lost with every copy
+ * @param ledger has every request that may have been delivered
+ * @param lowerings what a delivered cut has done, and the ledger has missed
  * @param sure the newest ledger that is known to have been delivered
  * @param number the newest that went into it, as {@link ChainStep#getSource} keeps it
  * @param rollsForward whether it has steps that the table lacks
  * @param fromLog whether those come from the log
  */
-record OpeningSource(Ledger ledger, Ledger sure, long number, boolean rollsForward, boolean fromLog) {
+record OpeningSource(Ledger ledger, List<Change> lowerings, Ledger sure, long number, boolean rollsForward, boolean fromLog) {
     /**
      * @param copy has the table that the forwarder has after the fence, or a newer one
      * @param log null if the table {@link TableCopy#isWholeUnder is whole}
@@ -33,10 +34,10 @@ record OpeningSource(Ledger ledger, Ledger sure, long number, boolean rollsForwa
             return ofLog(log, table, delivered, fellBack);
         }
         if (sent == null) {
-            return new OpeningSource(delivered, delivered, delivered.version(), false, false);
+            return new OpeningSource(delivered, List.of(), delivered, delivered.version(), false, false);
         }
         long number = Math.max(sent.version(), delivered.version());
-        return new OpeningSource(fellBack ? lowerOf(sent, delivered) : sent, delivered, number, true, false);
+        return new OpeningSource(sent, fellBack ? lowerings(sent, delivered) : List.of(), delivered, number, true, false);
     }
 
     private static OpeningSource ofLog(Chain log, Ledger table, Ledger delivered, boolean fellBack) {
@@ -49,7 +50,8 @@ record OpeningSource(Ledger ledger, Ledger sure, long number, boolean rollsForwa
         // Controllers that planned the records themselves named no revision, and did not log what was delivered.
         boolean takesLower = missedACut || end.budget().getRevision() == 0;
         return new OpeningSource(
-                takesLower ? lowerOf(end, delivered) : end,
+                end,
+ takesLower ? lowerings(end, delivered) : List.of(),
                 tableIsOld ? log.base() : delivered,
                 Math.max(logged, delivered.version()),
                 true,
@@ -68,8 +70,8 @@ record OpeningSource(Ledger ledger, Ledger sure, long number, boolean rollsForwa
         return byEpoch != 0 ? byEpoch > 0 : one.version() > other.version();
     }
 
-    /** The stored ledger, with each viewer that a cut has put lower on the same channel left there. */
-    private static Ledger lowerOf(Ledger stored, Ledger cut) {
+    /** Gives each viewer the lower of its two tiers of one channel. */
+    private static List<Change> lowerings(Ledger stored, Ledger cut) {
         List<Change> lowerings = new ArrayList<>();
         for (int slot = 0; slot < stored.size(); slot++) {
             int was = cut.slotOf(stored, slot);
@@ -79,6 +81,6 @@ record OpeningSource(Ledger ledger, Ledger sure, long number, boolean rollsForwa
                         .build());
             }
         }
-        return stored.amendedBy(lowerings);
+        return lowerings;
     }
 }

@@ -130,7 +130,7 @@ final class SiteOpener implements Tenure {
         }
         long tableNumber = parts.copy().delivered().version();
         proposal = new Proposal(
-                opening, snapshot, Ledger.fromSnapshot(snapshot), source.ledger().loadKbps(), tableNumber);
+                opening, snapshot, Ledger.fromSnapshot(snapshot), opening.loadKbps(), tableNumber);
         // The opening ends the tail, of which history must first have what was delivered.
         if (!parts.copy().mayBeUndelivered()
                 && (log == null || !log.isSkippedBy(parts.copy().table()))) {
@@ -153,6 +153,8 @@ final class SiteOpener implements Tenure {
             install.addRecords(cut.inRows).setDeadlineUs(parts.limits().leaseEndUs());
             appender.add(Steps.of(cut.record));
         }
+        Invariants.require(
+                opened.version() > parts.copy().delivered().version(), "an opening numbers above all that was told");
         parts.copy().onSent(opened);
         parts.calls().install(install, answer -> {
             if (!answer.hasInstalled()) {

@@ -220,7 +220,7 @@ final class TailInstaller {
         long expiryMs = Long.MAX_VALUE;
         for (Chain.Entry entry : entries) {
             SiteRecord record = entry.step().getRecord();
-
+            Invariants.require(record.getParent() == sentVersion, "a record is installed on its parent");
             add(install, entry.cut() == null || byRules ? record : entry.cut().inRows(chain.at(record.getParent())));
             expiryMs = Math.min(expiryMs, expiryMs(record));
         }

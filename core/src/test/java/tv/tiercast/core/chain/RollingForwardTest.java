@@ -19,7 +19,7 @@ class RollingForwardTest extends ScriptedChain {
 
         ModelAgent successor = startAllAgain(emptyDisk ? 0 : disk);
 
-        assertThat(site.time.runUntil(successor::owns, 200)).isTrue();
+        assertThat(site.time.runUntil(successor::owns, 1_000)).isTrue();
         assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
     }
 

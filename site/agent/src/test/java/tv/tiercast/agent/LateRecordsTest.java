@@ -83,7 +83,7 @@ class LateRecordsTest extends SiteThatPlans {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aPredecessorsRaiseIsNotDelivered(boolean forwarderRestarts) {
+    void aPredecessorsRaiseIsDeliveredOnlyIfTheForwarderHasRestarted(boolean forwarderRestarts) {
         viewer.reporting = false;
         storeARaise();
         rig.agent.restart();
@@ -93,8 +93,9 @@ class LateRecordsTest extends SiteThatPlans {
         rig.run(5_000);
 
         assertThat(controllers.ledger.owner().getEpoch()).isEqualTo(2);
-        assertThat(controllers.kbpsOf(1)).isEqualTo(JOIN_KBPS);
-        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
+        assertThat(controllers.kbpsOf(1)).isEqualTo(forwarderRestarts ? RAISED_KBPS : JOIN_KBPS);
+        assertThat(rig.ratesHeld.get(1L))
+                .isEqualTo(forwarderRestarts ? List.of(JOIN_KBPS, RAISED_KBPS) : List.of(JOIN_KBPS));
     }
 
     @ParameterizedTest

@@ -49,8 +49,6 @@ class LongTailTest extends SiteThatPlans {
         List<Player> askers = askTenTimes();
         rig.run(1_000);
 
-        assertThat(askers).allMatch(asker -> rig.holdings.containsKey(asker.id));
-        rig.run(controllers.commitMs);
         assertThat(askers).allMatch(asker -> !asker.session.busy());
         assertThat(controllers.appends)
                 .filteredOn(append -> append.getStepsCount() > 0)

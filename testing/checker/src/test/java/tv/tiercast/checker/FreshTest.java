@@ -146,16 +146,16 @@ class FreshTest {
     }
 
     @Test
-    void aLostTableIsRefilledNoHigherThanWhatWasInstalled() {
-        for (int kbps : new int[] {400, 4_500}) {
+    void aLostTableIsRefilledNoHigherThanWhatWasStored() {
+        for (int kbps : new int[] {400, 1_500, 4_500}) {
             Story story = new Story().at(1).measures(1, AMPLE).joins(1, 1, 400).at(5);
             story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 25)
                     .site(SiteEvent.newBuilder().setForwarderUp(false));
-            story.commits(holds(1, 1, 4_500, RECOVERY)).at(6).fallsSilent(1).at(30);
+            story.commits(holds(1, 1, 1_500, RECOVERY)).at(6).fallsSilent(1).at(30);
             assertThat(story.reopensEmptyDisk(holds(1, 1, kbps, RECOVERY))
                             .broken()
                             .contains("fresh"))
-                    .isEqualTo(kbps > 400);
+                    .isEqualTo(kbps > 1_500);
         }
     }
 

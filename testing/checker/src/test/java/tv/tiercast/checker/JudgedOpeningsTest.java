@@ -158,10 +158,10 @@ class JudgedOpeningsTest {
             boolean restarts, boolean stored, boolean allowed) {
         Story story = chainOfTwo().budget(20_000).linkReads(20_000).delivers().asks(2, 3);
         story = stored ? story.commits(holds(2, 3, 400, REQUESTED)) : story;
-        story.grants().linkReads(800).budget(800);
+        story.grants().linkReads(800);
         story = restarts ? story.restartsForwarder("kept").returnsWithItsTable() : story;
 
-        story.opens(holds(1, 1, 400, BUDGET), holds(4, 2, 0, BUDGET), holds(2, 3, 400, REQUESTED));
+        story.budget(800).opens(holds(1, 1, 400, BUDGET), holds(4, 2, 0, BUDGET), holds(2, 3, 400, REQUESTED));
 
         assertThat(story.broken()).isEqualTo(allowed ? List.of() : List.of("never_dropped"));
     }

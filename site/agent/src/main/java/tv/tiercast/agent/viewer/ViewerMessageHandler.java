@@ -333,7 +333,6 @@ public final class ViewerMessageHandler {
 
     private void noteHeard(SessionRow row, FlatMessage message, boolean isNew) {
         row.setHeldNumber(Math.max(row.heldNumber(), message.heldNumber));
-        heldNumbers.onSaid(row.viewer(), message.heldNumber);
         if (isNew) {
             row.setNewestMessageMs(Math.max(row.newestMessageMs(), message.stampMs));
             sessions.heardAsUsual(row);

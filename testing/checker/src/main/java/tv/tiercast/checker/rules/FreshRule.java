@@ -11,6 +11,7 @@ import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.LinkBounds;
+import tv.tiercast.checker.replay.Openings;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
@@ -155,13 +156,14 @@ final class FreshRule implements PromiseRule {
     private boolean needsMeasurement(DeliveryStep.Move move, DeliveryStep step) {
         Place to = move.to();
         // An opening after a forwarder's restart delivers stored moves late. Its commits date them by their decisions.
-        if (step.bringsSnapshot()
+        boolean late = step.bringsSnapshot()
                 && site.isDoubted()
-                && !site.outages().locallyCalm(step.acceptedUs() - UNSURE_US, step.acceptedUs())) {
-            return false;
-        }
+                && !site.outages().locallyCalm(step.acceptedUs() - UNSURE_US, step.acceptedUs());
         if (move.isDown()) {
-            return to.isForLink();
+            return to.isForLink() && !late;
+        }
+        if (late && Openings.lieBetween(step.versionBefore(), site.table().version())) {
+            return false;
         }
         return move.isUp()
                 && to.reason() != Reason.REQUESTED

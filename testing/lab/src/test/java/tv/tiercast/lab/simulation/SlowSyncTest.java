@@ -62,10 +62,8 @@ class SlowSyncTest {
         assertThat(median().compute(
                                 slowed.stream().map(wait -> wait.ms(wait.dueUs)).toList()))
                 .isBetween(syncMs / 2.0, 2.0 * syncMs);
-        // An admission then waits for the commit of the news of its delivery.
-        double admissionMs = ownDisk ? 0 : twoSyncsMs;
         // The slowest requests also wait for the same viewer's previous one.
-        assertThat(run.figure("/tune_ms/max")).isLessThan(2 * twoSyncsMs + admissionMs + 50);
+        assertThat(run.figure("/tune_ms/max")).isLessThan(2 * twoSyncsMs + 50);
 
         List<Wait> waits = waits(run.history(), site -> true);
         // A lost refusal waits for the viewer's retry, however fast the disks are.
@@ -96,16 +94,9 @@ class SlowSyncTest {
         return percentiles().index(99).compute(values.toList());
     }
 
-    /** Each lasts until the request is delivered or refused. The time for which the last one awaited its admission is left out. */
     private static List<Wait> waits(History history, IntPredicate sites) {
-        record Asked(int site, long viewer, long key) {}
+        record Asked(int site, long viewer, long id) {}
         Map<Asked, Wait> waits = new HashMap<>();
-        record Admission(long deliveredUs, long heardUs) {
-            long heldUs(long dueUs) {
-                return Math.max(0, heardUs - Math.max(deliveredUs, dueUs));
-            }
-        }
-        Map<Long, Admission> lastAdmissions = new HashMap<>();
         Map<Integer, Long> fallbacks = new HashMap<>();
         for (String part : history.parts()) {
             history.readPart(part, event -> {
@@ -115,36 +106,20 @@ class SlowSyncTest {
                         .filter(SiteRecord::getEarly)
                         .mapToLong(SiteRecord::getVersion)
                         .reduce(event.getDelivery().getFallbackNumber(), Math::max);
-                event.getDelivery().getDecisionsList().stream()
-                        .flatMap(decision -> decision.getRecord().getChangesList().stream())
-                        .forEach(change -> waits.computeIfPresent(
-                                new Asked(site, change.getViewer(), change.getRequestKey()),
-                                (asked, wait) -> wait.settled(event.getAtUs())));
                 if (event.hasRequest()
                         && sites.test(site)
                         && event.getAtUs() >= history.window().getStartUs()) {
-                    long dueUs = event.getRequest().getDueUs();
-                    Admission last = lastAdmissions.get(event.getViewer());
-                    dueUs += last == null ? 0 : last.heldUs(dueUs);
                     waits.put(
                             new Asked(
-                                    site,
-                                    event.getViewer(),
-                                    event.getRequest().getMadeUnder()
-                                            ^ event.getRequest().getId()),
-                            new Wait(dueUs, event.getAtUs(), 0, History.NEVER_US));
+                                    site, event.getViewer(), event.getRequest().getId()),
+                            new Wait(event.getRequest().getDueUs(), event.getAtUs(), 0, History.NEVER_US));
                 } else if (fallback > fallbacks.getOrDefault(site, 0L)) {
                     fallbacks.put(site, fallback);
                     waits.replaceAll((asked, wait) -> asked.site == site ? wait.fellBack(event.getAtUs()) : wait);
                 } else if (event.hasAnswer() && event.getAnswer().getOutcome() != Answer.Outcome.PENDING) {
-                    Asked answered = new Asked(
-                            site,
-                            event.getViewer(),
-                            event.getAnswer().getMadeUnder() ^ event.getAnswer().getId());
-                    Wait wait = waits.computeIfPresent(answered, (asked, open) -> open.settled(event.getAtUs()));
-                    if (wait != null) {
-                        lastAdmissions.put(event.getViewer(), new Admission(wait.settledUs, event.getAtUs()));
-                    }
+                    waits.computeIfPresent(
+                            new Asked(site, event.getViewer(), event.getAnswer().getId()),
+                            (asked, wait) -> wait.settled(event.getAtUs()));
                 }
             });
         }

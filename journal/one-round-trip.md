@@ -1,0 +1,39 @@
+# One round trip
+
+In 0.7.0 a request was admitted only once the controllers had stored it, the forwarder had delivered it, and the controllers had stored the news of that. [The second commit](asking-the-viewers.md) let an opening withdraw any join that it was unsure of.
+It [took a calm join from 14.6 to 34 ms](cost-of-the-first-corrections.md) at a round trip of 10 ms, and doubled a request's exposure to every stall of the controllers. It still lost a raise that a silent viewer had heard.
+
+## The choice
+
+[With one commit, a protocol must err in one direction](what-no-opening-can-know.md) after a forwarder's restart. A reviewer, a model, compared the options in the Spin model and on a patched copy of the fuzzer.
+
+| Option | Outcome |
+|---|---|
+| Two commits, and ask the viewers (0.7.0) | Twice the wait, an opening that listens for 1.5 s, and two open bugs |
+| One commit, and take undelivered raises back | The model loses a told raise with an old disk. |
+| One commit, and trust a restarted forwarder's table | It loses an admission too. |
+| Whatever is stored stands, with no voids | An early cut could not drop the tail, and would wait for it or be merged with it. |
+| Overlap the forwarder's sync with the commit | Unsound on paper: a site that returns cut off cannot know whether the commit happened. |
+| **One commit, and roll forward whatever nobody knows to be undelivered** | Chosen. It loosens two readings in [the promises](../docs/promises.md), both only after a forwarder's restart. |
+
+That reviewer's first two drafts were wrong. One let a stored opening undo a fallback, and the other installed rolled-forward requests above a reading that had fallen meanwhile. Both are guarded now, by `source` and by `SiteOpener.isOutdated`.
+
+## Where the build departs from the design
+
+**A fallback does not drop its epoch's tail.** The design said that it does, since a fallback on version v shows that v + 1 was never delivered. That held in the model, which allowed a fallback only on a forwarder that had run all along.
+The product also allows one after a restart, once every agent has handed its copy back. That shows only that nobody was *told* of v + 1. With that step added, the model refuses a request that a lost disk had delivered (`BUG_DROPS_THE_TAIL_UNDER_A_FALLBACK`).
+We could have marked each fallback with whether its forwarder had restarted. Instead there is one rule: the tail stands, and each viewer gets the lower of its two tiers. It needs no new field and no second case.
+Its price is that a stored join survives an owner's death, a fallback and then a forwarder's restart, which the second reading allows.
+
+**`source` alone does not find a missed fallback.** A fallback on v is numbered v + 1, which is below the source of an opening that rolled v + 3 forward. So a fallback that stands always counts, unless the log's base is later than the table. Applying one twice is harmless.
+`source` is still needed to tell an early cut that an opening has missed from an old table that it has rightly left behind (`BUG_FORGETS_THE_SOURCE`).
+
+**A living owner rolls forward only what it had sent,** an opening included. It knows that the rest of its tail was never delivered.
+
+**Requests in doubt give way first only in parking.** The planner has no rank between two priorities. But it resumes a parked viewer at the cost of lower priorities and never of equals, so the opening fits twice: as things stand, and with the doubted viewers of the priority at stake on the slate. It keeps the second if that spares a viewer who was watching.
+We looked for the same trick for lowering, and found none on paper: starting such a viewer low can leave it passed over, which breaks the fourth promise. So among equals a cut lowers by quality, as any cut does.
+
+## What went wrong on the way
+
+- The model first lost a heard raise under the new rule for fallbacks. Its base moved only in a step of its own, whereas a real append of a record always names its opening as delivered. The model now does that too.
+- The fuzzer (`lone` 49) found a ledger above its budget. Giving some members of a group a lower tier *adds* a group, so no record but the fit may follow those lowerings.
