@@ -125,7 +125,12 @@ class FullSwitchTest {
         Player third = restartAtARefusal(ofAgent ? rig.agent : rig.forwarder);
 
         assertThat(first.assignment.getKbps()).isLessThan(JOIN_KBPS);
-        assertThat(third.settled.getReason()).isEqualTo(Reason.SITE_FULL);
+        assertThat(List.of(first, second)).allMatch(watcher -> watcher.assignment.getKbps() > 0);
+        // The forwarder's refusal was lost with it, so the join is rolled forward, and then parked.
+        assertThat(third.settled.getOutcome()).isEqualTo(ofAgent ? Answer.Outcome.REFUSED : Answer.Outcome.ADMITTED);
+        assertThat(ofAgent ? third.settled.getReason() : third.assignment.getReason())
+                .isEqualTo(Reason.SITE_FULL);
+        assertSwitchHasWhatWasTold(List.of(first, second, third));
     }
 
     @Test

@@ -37,6 +37,9 @@ final class WatchedChain {
     private final Map<Long, DeclaredBudget> revisions = new HashMap<>();
     private final Map<Long, ChainStep> proposed = new HashMap<>();
 
+    /** All that owners have sent anywhere. An owner may open the site from that after the controllers have lost it. */
+    private final Map<Long, ChainStep> written = new HashMap<>();
+
     /** The newest version of its own that each epoch's owner was told is stored. */
     private final NavigableMap<Long, Long> storedByEpoch = new TreeMap<>();
 
@@ -87,6 +90,7 @@ final class WatchedChain {
     }
 
     void onAppend(SiteAppend append) {
+        append.getStepsList().forEach(step -> written.put(Steps.versionOf(step), step));
         SiteGrant grant = grantByOwner.get(append.getClockId());
         if (grant == null) {
             return;
@@ -109,8 +113,8 @@ final class WatchedChain {
             return;
         }
         ArrayDeque<ChainStep> tail = new ArrayDeque<>();
-        ChainStep step = proposed.get(source);
-        for (; step != null && step.hasRecord(); step = proposed.get(step.getRecord().getParent())) {
+        ChainStep step = written.get(source);
+        for (; step != null && step.hasRecord(); step = written.get(step.getRecord().getParent())) {
             tail.addFirst(step);
         }
         if (step != null) {
@@ -154,6 +158,9 @@ final class WatchedChain {
 
     /** The forwarder must get what the controllers got. A cut may come to it in rows, and an early one may come first. */
     void onInstall(Install install) {
+        install.getRecordsList().stream()
+                .filter(SiteRecord::getEarly)
+                .forEach(cut -> written.putIfAbsent(cut.getVersion(), Steps.of(cut)));
         if (!ownerByEpoch.containsKey(install.getEpoch())) {
             return;
         }
