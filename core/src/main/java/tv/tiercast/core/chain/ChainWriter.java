@@ -7,7 +7,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.ledger.RecentRefusals;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.plan.FallbackPlanner;
@@ -19,7 +18,6 @@ import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -86,7 +84,8 @@ final class ChainWriter implements Tenure {
             return installer.outcome();
         }
         Invariants.require(
-                chain.base().version() <= sentVersion() && sentVersion() <= chain.end().version(),
+                chain.base().version() <= sentVersion()
+                        && sentVersion() <= chain.end().version(),
                 "what was sent to the forwarder lies between the base and the end");
         if (parts.calls().isSaved()) {
             appender.onSaved(chain.base().budget().getRevision());

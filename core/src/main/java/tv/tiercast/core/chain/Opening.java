@@ -43,7 +43,8 @@ final class Opening {
         Ledger table = copy.table();
         Ledger delivered = copy.delivered();
         source = OpeningSource.of(copy, alone ? null : stored);
-        newest = source.lowerings().isEmpty() ? source.ledger() : source.ledger().amendedBy(source.lowerings());
+        newest =
+                source.lowerings().isEmpty() ? source.ledger() : source.ledger().amendedBy(source.lowerings());
         tableVersion = table.version();
         logged = stored == null ? null : stored.end();
         standbysCut = source.sure().equals(delivered) && delivered.version() > table.version()
@@ -123,7 +124,8 @@ final class Opening {
 
     /** Whether a further cut parks a viewer that was watching, while a request in doubt might have given way. */
     boolean parksBesideDoubt(Ledger opened, Ledger cut) {
-        return cut.parked() > opened.parked() && IntStream.range(0, newest.size()).anyMatch(source::isInDoubt);
+        return cut.parked() > opened.parked()
+                && IntStream.range(0, newest.size()).anyMatch(source::isInDoubt);
     }
 
     /** The source's slots of the viewers that were surely watching their channels, and that this ledger parks. */

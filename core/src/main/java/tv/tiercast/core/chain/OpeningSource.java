@@ -20,7 +20,8 @@ import tv.tiercast.protocol.ledger.Change;
  * @param rollsForward whether it has steps that the table lacks
  * @param fromLog whether those come from the log
  */
-record OpeningSource(Ledger ledger, List<Change> lowerings, Ledger sure, long number, boolean rollsForward, boolean fromLog) {
+record OpeningSource(
+        Ledger ledger, List<Change> lowerings, Ledger sure, long number, boolean rollsForward, boolean fromLog) {
     /**
      * @param copy has the table that the forwarder has after the fence, or a newer one
      * @param log null if the table {@link TableCopy#isWholeUnder is whole}
@@ -37,7 +38,8 @@ record OpeningSource(Ledger ledger, List<Change> lowerings, Ledger sure, long nu
             return new OpeningSource(delivered, List.of(), delivered, delivered.version(), false, false);
         }
         long number = Math.max(sent.version(), delivered.version());
-        return new OpeningSource(sent, fellBack ? lowerings(sent, delivered) : List.of(), delivered, number, true, false);
+        return new OpeningSource(
+                sent, fellBack ? lowerings(sent, delivered) : List.of(), delivered, number, true, false);
     }
 
     private static OpeningSource ofLog(Chain log, Ledger table, Ledger delivered, boolean fellBack) {
@@ -51,7 +53,7 @@ record OpeningSource(Ledger ledger, List<Change> lowerings, Ledger sure, long nu
         boolean takesLower = missedACut || end.budget().getRevision() == 0;
         return new OpeningSource(
                 end,
- takesLower ? lowerings(end, delivered) : List.of(),
+                takesLower ? lowerings(end, delivered) : List.of(),
                 tableIsOld ? log.base() : delivered,
                 Math.max(logged, delivered.version()),
                 true,

@@ -13,7 +13,8 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 /** Opens a site under a grant: it fences the forwarder, reads its table, stores an {@link Opening}, and installs that. */
 final class SiteOpener implements Tenure {
     /** An opening that has been sent to the controllers, and the table that it was made from. */
-    private record Proposal(Opening opening, SiteSnapshot snapshot, Ledger ledger, long uncutLoadKbps, long tableNumber) {}
+    private record Proposal(
+            Opening opening, SiteSnapshot snapshot, Ledger ledger, long uncutLoadKbps, long tableNumber) {}
 
     /** An early cut that goes in the opening's install, and the ledger that it leads to. */
     private record FurtherCut(SiteRecord record, SiteRecord inRows, Ledger ledger) {}
@@ -90,7 +91,8 @@ final class SiteOpener implements Tenure {
     /** What is rolled forward may not take effect above the limit, even until the next install. */
     private boolean isOutdated(Proposal proposed, boolean takesACut) {
         Ledger opened = proposed.ledger;
-        boolean mayExceed = relieves(opened) && (takesACut || !proposed.opening.source().rollsForward());
+        boolean mayExceed =
+                relieves(opened) && (takesACut || !proposed.opening.source().rollsForward());
         return proposed.tableNumber != parts.copy().delivered().version()
                 || (opened.loadKbps() > parts.limits().maxLoadKbps(opened.budget()) && !mayExceed)
                 || holdsEndedCut(proposed);
@@ -115,7 +117,8 @@ final class SiteOpener implements Tenure {
             return;
         }
         OpeningSource source = opening.source();
-        world.onOpening(source.ledger().budget(), parts.copy().table(), parts.copy().restsOnDisk() || source.fromLog());
+        world.onOpening(
+                source.ledger().budget(), parts.copy().table(), parts.copy().restsOnDisk() || source.fromLog());
         SiteSnapshot snapshot = opening.fit(
                 appender.owner(),
                 appender.nextVersion(),
@@ -129,8 +132,7 @@ final class SiteOpener implements Tenure {
             parts.limits().onCutDropped();
         }
         long tableNumber = parts.copy().delivered().version();
-        proposal = new Proposal(
-                opening, snapshot, Ledger.fromSnapshot(snapshot), opening.loadKbps(), tableNumber);
+        proposal = new Proposal(opening, snapshot, Ledger.fromSnapshot(snapshot), opening.loadKbps(), tableNumber);
         // The opening ends the tail, of which history must first have what was delivered.
         if (!parts.copy().mayBeUndelivered()
                 && (log == null || !log.isSkippedBy(parts.copy().table()))) {
@@ -170,9 +172,10 @@ final class SiteOpener implements Tenure {
 
     /** Null unless an opening that rolls forward is above a limit that has sunk meanwhile, and an early cut can mend that. */
     private @Nullable FurtherCut furtherCut(Proposal proposed) {
-        SiteLimits.EarlyCut cut = proposed.opening.source().rollsForward() && parts.calls().isSaved()
-                ? parts.limits().earlyCutOf(proposed.ledger)
-                : null;
+        SiteLimits.EarlyCut cut =
+                proposed.opening.source().rollsForward() && parts.calls().isSaved()
+                        ? parts.limits().earlyCutOf(proposed.ledger)
+                        : null;
         if (cut == null) {
             return null;
         }

@@ -1,12 +1,9 @@
 package tv.tiercast.core.chain;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.ledger.RecentRefusals;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.site.SiteRequest;
 

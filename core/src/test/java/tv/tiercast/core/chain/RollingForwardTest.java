@@ -51,7 +51,8 @@ class RollingForwardTest extends ScriptedChain {
     }
 
     @ParameterizedTest
-    @CsvSource({"CRITICAL, false", "CRITICAL, true", "STANDARD, false", "STANDARD, true", "BASIC, false", "BASIC, true"})
+    @CsvSource({"CRITICAL, false", "CRITICAL, true", "STANDARD, false", "STANDARD, true", "BASIC, false", "BASIC, true"
+    })
     void aStoredJoinComesBeforeALaterCutAndParksOnlyALowerPriority(Priority priority, boolean ownerLives) {
         site.refusesEarlierRequests = true;
         ModelViewer joiner = site.addViewer("tv", priority);

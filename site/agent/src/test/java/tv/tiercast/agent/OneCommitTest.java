@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 import static tv.tiercast.agent.ScriptedControllers.RAISED_KBPS;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
-import static tv.tiercast.protocol.viewer.Answer.Outcome.PENDING;
 
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tv.tiercast.protocol.ledger.Reason;
 
 /** What viewers hear before the controllers know of a delivery, and what an opening then keeps. */
 class OneCommitTest extends SiteThatPlans {
@@ -18,7 +15,10 @@ class OneCommitTest extends SiteThatPlans {
     void aRequestIsAdmittedThoughTheQuorumIsLostOnceItIsStored(int id) {
         Player asker = id == 1 ? viewer : rig.player(id);
         asker.ask(6);
-        rig.await("it to be stored", 500, () -> controllers.ledger.contains(id) && controllers.ledger.channel(id - 1) == 6);
+        rig.await(
+                "it to be stored",
+                500,
+                () -> controllers.ledger.contains(id) && controllers.ledger.channel(id - 1) == 6);
         setQuorum(false);
 
         assertThat(asker.outcome(20).getOutcome()).isEqualTo(ADMITTED);

@@ -10,7 +10,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.agent.web.SimulatedBrowser;
 import tv.tiercast.agent.web.SimulatedWebPort;
 import tv.tiercast.simulator.SimDisk;
-import tv.tiercast.testing.OpenBug;
 
 /** A site's machine dies with a cut stored, and the cut ends. An HTTP player calls twice a second during the opening. */
 class WebPlayersOpeningTest {

@@ -25,7 +25,8 @@ class JudgedOpeningsTest {
     })
     void aRaiseMayComeLateOnlyIfItWasStoredOnFreshGroundsAndTheForwarderHasRestarted(
             boolean restarts, boolean stored, int linkKbps, boolean allowed) {
-        Story story = Story.ofChain().at(1).measures(4, linkKbps).joins(1, 1, 4_500).joins(4, 2, 1_500);
+        Story story =
+                Story.ofChain().at(1).measures(4, linkKbps).joins(1, 1, 4_500).joins(4, 2, 1_500);
         story.waitsUntil(10).fallsSilent(4);
         story = stored ? story.commits(holds(4, 2, 4_500, RECOVERY)) : story;
         story.grants().fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 8);

@@ -260,7 +260,10 @@ public final class ConfigCalls {
                 .mapToInt(SiteSummary::getSite));
         SiteSet watched = counted.size() > 0
                 ? counted
-                : watchedJustNow(sitesThat(view, site -> next.find(site.getSite()) == null && site.getOwner().getEpoch() != 0));
+                : watchedJustNow(sitesThat(
+                        view,
+                        site -> next.find(site.getSite()) == null
+                                && site.getOwner().getEpoch() != 0));
         if (watched.size() > 0) {
             throw ApiException.conflict("this would remove sites that still have viewers, or may have: " + watched
                     + ". Keep them in the network until they are empty");

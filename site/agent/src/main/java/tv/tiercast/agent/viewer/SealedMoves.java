@@ -61,9 +61,7 @@ final class SealedMoves implements Runnable {
     private void seal(Ledger ledger, int slot, List<Datagram> burst) {
         Session session = sessions.find(ledger.viewer(slot));
         ViewerEndpoint to = session == null ? null : session.endpoint();
-        if (session == null
-                || to == null
-                || sessions.silentMs(session) > AssignmentAnnouncer.MAYBE_DARK_MS) {
+        if (session == null || to == null || sessions.silentMs(session) > AssignmentAnnouncer.MAYBE_DARK_MS) {
             return; // the announcer tells it, without filling the port
         }
         Assignment.Builder assignment = Assignment.newBuilder()

@@ -3,7 +3,6 @@ package tv.tiercast.checker.replay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.replay.Commit.Kind;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.protocol.forwarder.Decision;

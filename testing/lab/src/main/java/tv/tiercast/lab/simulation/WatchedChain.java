@@ -107,14 +107,17 @@ final class WatchedChain {
     private void noteSource(SiteGrant grant, long source, long deliveredVersion) {
         List<ChainStep> granted = grant.getChain().getTailList();
         boolean fromGrant = grant.hasChain()
-                ? source >= endOf(grant.getChain()) || (!granted.isEmpty() && source == granted.get(0).getSource())
+                ? source >= endOf(grant.getChain())
+                        || (!granted.isEmpty() && source == granted.get(0).getSource())
                 : source <= deliveredVersion;
         if (fromGrant) {
             return;
         }
         ArrayDeque<ChainStep> tail = new ArrayDeque<>();
         ChainStep step = written.get(source);
-        for (; step != null && step.hasRecord(); step = written.get(step.getRecord().getParent())) {
+        for (;
+                step != null && step.hasRecord();
+                step = written.get(step.getRecord().getParent())) {
             tail.addFirst(step);
         }
         if (step != null) {
