@@ -2,7 +2,7 @@
 
 import unittest
 
-from judge import chain, fallback, priority
+from judge import chain, fallback, fresh, priority
 from judge.evidence import Evidence
 from judge.verdict import tally
 from network import BUDGET
@@ -79,6 +79,18 @@ class ChainTest(unittest.TestCase):
         for story, parent, broken in ((upgraded, 10, False), (upgraded, 11, True), (LAWFUL, 10, True)):
             rest = change("cuts", decisions=cut(row(LOW, 12, 400), parent=parent)["decisions"][1:])
             self.assertEqual(broken, bool(complaints(chain.records_follow_what_was_delivered, *story, alone, rest)))
+
+    def test_an_opening_raises_late_only_after_a_restart_and_on_a_report_from_before_it(self) -> None:
+        held = row(HIGH, 7, 5000), row(LOW, 12, 400)
+        back = add(delivery(104, 12, 5500, *held, whole=True, link="a3")), add(event("clock", 0, link="a3", offset=0))
+        raised = change("opens", link="a3", budget=30_000, **opened(5000, 1000))
+        kill = add(fault("kill", "forwarder-a", 102, 103))
+        in_time, weak, late = (
+            add(event("report", t, viewer=LOW, measured=t, kbps=kbps)) for t, kbps in ((101, 2000), (101, 900), (104.5, 2000))
+        )
+        for more, broken in (((kill, in_time), False), ((in_time,), True), ((kill, weak), True), ((kill, late), True)):
+            for check in chain.an_opening_renumbers_all_and_raises_nobody, fresh.moves_up_rest_on_a_fresh_report:
+                self.assertEqual(broken, bool(complaints(check, *LAWFUL, *back, raised, *more)))
 
     def test_every_rule_can_be_broken(self) -> None:
         self.assertLessEqual(set(chain.CHECKS), {check for check, *_ in PLANTED})

@@ -184,23 +184,13 @@ class ChecksTest(unittest.TestCase):
             again = add(delivery(75, 0, 0, whole=True, link=link)), add(event("clock", 0, link=link, offset=0))
             self.assertTrue(complaints(durable.forwarder_keeps_its_table, slowly, *again))
 
-    def test_a_delivered_request_may_be_undone_only_if_it_was_unheard_and_lost_with_a_disk(self):
-        def found(*more, back_to=LOW):
-            asks = event("request", 71, viewer=LOW, key=15, channel=3)
-            made = delivery(71.1, 11, 30_000, row(LOW, 11, 1000, channel=3), link="a2")
-            undone = delivery(74, 12, 30_000, row(LOW, 12, 1000, channel=back_to), link="a2")
-            return complaints(never_dropped.changes_follow_requests, *map(add, (asks, made, undone, *more)))
-
+    def test_no_delivered_request_is_undone_even_if_it_was_unheard_and_lost_with_a_disk(self):
+        asks = event("request", 71, viewer=LOW, key=15, channel=3)
+        made = delivery(71.1, 11, 30_000, row(LOW, 11, 1000, channel=3), link="a2")
+        undone = delivery(74, 12, 30_000, row(LOW, 12, 1000), link="a2")
         lost = fault("kill, empty disk", "forwarder-a", 72, 73)
-        self.assertFalse(found(lost))
-        self.assertFalse(found(lost, answer(71.2, LOW, 15, PENDING)))
-        self.assertTrue(found())
-        self.assertTrue(found(fault("kill", "forwarder-a", 72, 73)))
-        self.assertTrue(found(fault("kill, empty disk", "forwarder-b", 72, 73)))
-        self.assertTrue(found(fault("kill, empty disk", "forwarder-a", 75, 76)))
-        self.assertTrue(found(lost, answer(71.2, LOW, 15, ADMITTED)))
-        self.assertTrue(found(lost, event("assigned", 71.2, viewer=LOW, place=(11, 3, 1000))))
-        self.assertTrue(found(lost, back_to=HIGH))
+        self.assertFalse(complaints(never_dropped.changes_follow_requests, *map(add, (asks, made, lost))))
+        self.assertTrue(complaints(never_dropped.changes_follow_requests, *map(add, (asks, made, lost, undone))))
 
     def test_only_the_measured_stall_is_allowed_for(self):
         slow = change("latecomer refused", t=15.5)

@@ -39,13 +39,14 @@ def nobody_hears_of_a_void_version(e: Evidence) -> Iterator[str | None]:
 
 
 def an_opening_renumbers_all_and_raises_nobody(e: Evidence) -> Iterator[str | None]:
+    """After a forwarder's restart it may deliver a raise that was stored before."""
     for state in _installs(e):
         if "rows" in state.decisions[0]:
             wrong = [viewer for viewer, held in state.table.items() if held.number <= max(state.before.rank)]
             wrong += [
                 viewer
                 for viewer, old, new in state.changes
-                if old and new and old.channel == new.channel and new.kbps > max(old.kbps, LOWEST)
+                if old and new and old.channel == new.channel and new.kbps > max(old.kbps, LOWEST, *e.stored_on(viewer, state))
             ]
             yield unless(not wrong, lambda: f"{state} gives viewer {wrong[0]} {state.table[wrong[0]]}")
 

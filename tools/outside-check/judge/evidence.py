@@ -177,6 +177,18 @@ class Evidence:
         reports = self.reports[viewer]
         return [r["kbps"] for r in reports if r["t"] <= end and max(start, r["t"]) - r["measured"] <= FRESH_S]
 
+    def stored_on(self, viewer: int, state: State) -> list[int]:
+        """If this is the first opening since a forwarder's restart, the rates that a move stored before that could rest on."""
+        if not (state.follows and state.decisions and "rows" in state.decisions[0]) or state.before.fallback:
+            return []
+        last = state.before
+        while last and last.follows and last.rank == last.before.rank:
+            last = last.before
+        if not last or last.follows or not last.before:
+            return []
+        kills = [f for f in self.faults("forwarder", state.site, "kill") if last.before.t < f["t"] and f["since"] < last.t]
+        return self.reported(viewer, last.before.t, last.t) if kills else []
+
     def declared_kbps(self, ledger):
         """The operator's budget in a ledger that was read; -1 if it holds a declaration that was late or never sent."""
         sent = (self._sent.get((ledger["site"], d["sequence"]), -1) for d in ledger["budget"]["declarations"])

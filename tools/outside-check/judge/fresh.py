@@ -15,6 +15,7 @@ def moves_up_rest_on_a_fresh_report(e: Evidence) -> Iterator[str | None]:
     for state, viewer, old, new in e.moves():
         if new.kbps > max(old.kbps, network.LOWEST):
             fresh = e.reported(viewer, state.accepted if state.follows else state.before.t, state.accepted)
+            fresh += e.stored_on(viewer, state)
             yield unless(
                 max(fresh, default=0) >= new.kbps,
                 lambda: f"{state}: viewer {viewer} rose from {old} to {new} on {fresh}",
