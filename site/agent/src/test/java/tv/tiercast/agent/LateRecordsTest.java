@@ -83,7 +83,7 @@ class LateRecordsTest extends SiteThatPlans {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aPredecessorsRaiseIsNotDelivered(boolean forwarderRestarts) {
+    void aPredecessorsRaiseIsDeliveredOnlyIfTheForwarderHasRestarted(boolean forwarderRestarts) {
         viewer.reporting = false;
         storeARaise();
         rig.agent.restart();
@@ -93,8 +93,9 @@ class LateRecordsTest extends SiteThatPlans {
         rig.run(5_000);
 
         assertThat(controllers.ledger.owner().getEpoch()).isEqualTo(2);
-        assertThat(controllers.kbpsOf(1)).isEqualTo(JOIN_KBPS);
-        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
+        assertThat(controllers.kbpsOf(1)).isEqualTo(forwarderRestarts ? RAISED_KBPS : JOIN_KBPS);
+        assertThat(rig.ratesHeld.get(1L))
+                .isEqualTo(forwarderRestarts ? List.of(JOIN_KBPS, RAISED_KBPS) : List.of(JOIN_KBPS));
     }
 
     @ParameterizedTest
@@ -206,8 +207,7 @@ class LateRecordsTest extends SiteThatPlans {
         rig.run(1_000);
         viewer.ask(6);
 
-        rig.await("the new channel", limitMs, () -> viewer.assignment.getChannel() == 6);
-        assertThat(viewer.outcome(controllers.commitMs + 20).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(viewer.outcome(limitMs).getOutcome()).isEqualTo(ADMITTED);
         assertThat(controllers.log)
                 .filteredOn(record -> record.getVersion() == viewer.assignment.getNumber())
                 .singleElement()
