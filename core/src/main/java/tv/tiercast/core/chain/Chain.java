@@ -22,12 +22,16 @@ import tv.tiercast.protocol.ledger.SiteRecord;
  * replica. Callers change neither ledger, and ask for them again after each change of the chain.
  */
 public final class Chain {
-    /** A step of the tail, with the load and the budget that it leaves. */
-    record Entry(
-            ChainStep step,
-            long loadKbps,
-            Budget budget,
-            @Nullable CutRecord cut) {
+    /** A step of the tail, with what it leaves. */
+    record Entry(ChainStep step, SiteFacts facts, @Nullable CutRecord cut) {
+        long loadKbps() {
+            return facts.loadKbps();
+        }
+
+        Budget budget() {
+            return facts.budget();
+        }
+
         long version() {
             return Steps.versionOf(step);
         }
@@ -39,6 +43,7 @@ public final class Chain {
     private final List<Entry> tail = new ArrayList<>();
     private Ledger base;
     private Ledger end;
+    private SiteFacts baseFacts;
     private int tailBytes;
 
     // The last budget that was found within the last declarations.
@@ -49,6 +54,7 @@ public final class Chain {
     Chain(Ledger base) {
         this.base = base;
         this.end = new Ledger(base);
+        this.baseFacts = SiteFacts.of(base);
     }
 
     static Chain of(StoredChain stored) {
@@ -70,6 +76,21 @@ public final class Chain {
 
     public Ledger end() {
         return end;
+    }
+
+    public SiteFacts baseFacts() {
+        return baseFacts;
+    }
+
+    public SiteFacts endFacts() {
+        return tail.isEmpty() ? baseFacts : tail.get(tail.size() - 1).facts;
+    }
+
+    /** Whether the newest step has no counts, or tells without a ledger just what its ledger does. */
+    boolean endsWellCounted() {
+        Entry last = tail.get(tail.size() - 1);
+        SiteFacts parent = tail.size() == 1 ? baseFacts : tail.get(tail.size() - 2).facts;
+        return !last.step.hasCounts() || parent.after(last.step).equals(last.facts);
     }
 
     /** The steps that are not known to be delivered. They may yet be voided. */
@@ -129,7 +150,9 @@ public final class Chain {
 
     /** Makes the first step of the tail the base. */
     ChainStep advance() {
-        ChainStep step = tail.remove(0).step;
+        Entry first = tail.remove(0);
+        ChainStep step = first.step;
+        baseFacts = first.facts;
         tailBytes -= step.getSerializedSize();
         if (Steps.needsCopy(step)) {
             base = follow(base, step);
@@ -194,7 +217,7 @@ public final class Chain {
                 requireWithin(end.loadAfter(List.of(record)), budget, binding);
             }
             end.applyChecked(record);
-            tail.add(new Entry(step, end.loadKbps(), budget, null));
+            tail.add(new Entry(step, SiteFacts.of(end), null));
             tailBytes += step.getSerializedSize();
             return;
         }
@@ -218,7 +241,7 @@ public final class Chain {
 
     private void replaceTail(int kept, Ledger next, ChainStep step, @Nullable CutRecord cut) {
         tail.subList(kept, tail.size()).clear();
-        tail.add(new Entry(step, next.loadKbps(), next.budget(), cut));
+        tail.add(new Entry(step, SiteFacts.of(next), cut));
         tailBytes = bytesOfFirst(tail.size());
         end = next;
     }

@@ -132,7 +132,9 @@ public final class ChainKeeper {
         try {
             for (ChainStep step : append.getStepsList()) {
                 followDelivery(append, onDelivered);
-                store(step, append, onDelivered);
+                if (store(step, append, onDelivered) && !chain.endsWellCounted()) {
+                    receipt.setMiscounted(true);
+                }
             }
         } catch (BrokenRuleException e) {
             receipt.setBroken(e.rule()).setDetail(String.valueOf(e.getMessage()));
@@ -163,10 +165,11 @@ public final class ChainKeeper {
         }
     }
 
-    private void store(ChainStep step, SiteAppend append, Delivery onDelivered) {
+    /** Returns whether it is new. */
+    private boolean store(ChainStep step, SiteAppend append, Delivery onDelivered) {
         long version = Steps.versionOf(step);
         if (version <= chain.end().version() || version < firstVersion) {
-            return; // it is stored already, or was voided
+            return false; // it is stored already, or was voided
         }
         long parent = step.hasRecord() ? step.getRecord().getParent() : newestVersion();
         if (step.hasRecord() && !chain.isInReach(parent)) {
@@ -177,6 +180,7 @@ public final class ChainKeeper {
         }
         StepLimits.check(step, chain, granted, declared.revision());
         chain.add(step, declared);
+        return true;
     }
 
     private void followDelivery(SiteAppend append, Delivery onDelivered) {

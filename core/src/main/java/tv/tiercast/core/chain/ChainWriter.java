@@ -304,7 +304,7 @@ final class ChainWriter implements Tenure {
             installer.sendEarly(step.getRecord());
         }
         chain.add(step, null);
-        appender.add(step);
+        appender.add(chain.endFacts().countedIn(step));
         owesRecord = false;
         plannedSeq = Math.max(plannedSeq, record.getThroughSeq());
     }

@@ -139,7 +139,7 @@ final class Opening {
     /** The step that stores what {@link #fit} has made. */
     ChainStep stepOf(SiteSnapshot fitted, Ledger opened) {
         ChainStep step = Steps.of(fitted).toBuilder().setSource(source.number()).build();
-        return HiddenCuts.addTo(step, opened, source.sure(), tableVersion);
+        return HiddenCuts.addTo(SiteFacts.of(opened).countedIn(step), opened, source.sure(), tableVersion);
     }
 
     /** The terms of tickets that only the log has kept. */

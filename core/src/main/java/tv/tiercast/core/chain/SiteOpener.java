@@ -153,7 +153,7 @@ final class SiteOpener implements Tenure {
         Ledger opened = cut == null ? stored.ledger : cut.ledger;
         if (cut != null) {
             install.addRecords(cut.inRows).setDeadlineUs(parts.limits().leaseEndUs());
-            appender.add(Steps.of(cut.record));
+            appender.add(SiteFacts.of(cut.ledger).countedIn(Steps.of(cut.record)));
         }
         Invariants.require(
                 opened.version() > parts.copy().delivered().version(), "an opening numbers above all that was told");

@@ -1,7 +1,6 @@
 package tv.tiercast.core.chain;
 
 import java.util.List;
-import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -35,11 +34,11 @@ public final class Steps {
     }
 
     /** How many of a ledger's rows a chain visits to take the step, beside those that the step names. */
-    public static int rowsVisited(ChainStep step, Ledger ledger) {
+    public static int rowsVisited(ChainStep step, SiteFacts site) {
         if (needsCopy(step)) {
-            return ledger.size();
+            return site.viewers();
         }
-        return step.getRecord().hasBudget() ? ledger.groups().limit() : 0;
+        return step.getRecord().hasBudget() ? site.groups() : 0;
     }
 
     /** Whether a chain must copy or build a whole ledger to take it. */

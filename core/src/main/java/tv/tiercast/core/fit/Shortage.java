@@ -57,10 +57,13 @@ public record Shortage(int lowered, boolean binding, int withoutTier) {
 
     /** Tells in constant time whether it is worth looking at every viewer. */
     public static boolean isPossible(Lineup lineup, Ledger ledger) {
-        return ledger.rationed() > 0
-                || ledger.parked() > 0
-                || ViewerFit.roomKbps(ledger)
-                        < lineup.cache(HighestTier.class, HighestTier::of).kbps();
+        return ledger.rationed() > 0 || ledger.parked() > 0 || isTight(lineup, ledger.budgetKbps(), ledger.loadKbps());
+    }
+
+    /** Whether some tier would not fit beside this load. */
+    public static boolean isTight(Lineup lineup, long budgetKbps, long loadKbps) {
+        return ViewerFit.roomKbps(budgetKbps, loadKbps)
+                < lineup.cache(HighestTier.class, HighestTier::of).kbps();
     }
 
     public ShortageCount toMessage() {

@@ -85,6 +85,10 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
 
     /** The free uplink, less the hundredth of the budget that a site may hold back. */
     public static long roomKbps(Ledger ledger) {
-        return Math.max(0, ledger.budgetKbps() - ledger.budgetKbps() / 100 - ledger.loadKbps());
+        return roomKbps(ledger.budgetKbps(), ledger.loadKbps());
+    }
+
+    static long roomKbps(long budgetKbps, long loadKbps) {
+        return Math.max(0, budgetKbps - budgetKbps / 100 - loadKbps);
     }
 }

@@ -30,13 +30,43 @@ public final class SavedHolds {
     SavedHolds() {}
 
     SavedHolds(Holds message) {
-        saved = message.toBuilder().clearReservations().clearClaimAges().build();
+        saved = savedPartOf(message);
         message.getReservationsList().forEach(this::add);
     }
 
     /** Without the reservations. It has no uplink hold until a planner has saved one. */
     public Holds saved() {
         return saved;
+    }
+
+    public static Holds savedPartOf(Holds message) {
+        return message.toBuilder().clearReservations().clearClaimAges().build();
+    }
+
+    /** What {@link #saved} becomes by a record. */
+    public static Holds savedAfter(Holds saved, SiteRecord record) {
+        // Until a planner has tied the clock to its agent's site time, only the time of day moves it on.
+        boolean adrift = saved.hasUplink() && (record.hasOwner() || !saved.hasSiteMs());
+        long carriedMs = adrift ? saved.getNowMs() + Math.max(0, record.getWallMs() - saved.getWallMs()) : 0;
+        Holds carried = record.hasOwner() && adrift
+                ? saved.toBuilder()
+                        .setNowMs(carriedMs)
+                        .setWallMs(record.getWallMs())
+                        .clearSiteMs()
+                        .build()
+                : saved;
+        if (!record.hasHolds()) {
+            return carried;
+        }
+        long nowMs = Math.max(carriedMs, record.getHolds().getNowMs());
+        // A leader that has not heard the site repeats the saved time, which is no newer for that.
+        boolean repeated = carried.hasSiteMs() && nowMs == carried.getNowMs();
+        return record.getHolds().toBuilder()
+                .setNowMs(nowMs)
+                .setWallMs(repeated ? carried.getWallMs() : record.getWallMs())
+                .clearReservations()
+                .clearClaimAges()
+                .build();
     }
 
     /** The lowest priority has nobody to keep room from. */
@@ -118,26 +148,9 @@ public final class SavedHolds {
         for (int i = 0; i < record.getIdleLeavesCount(); i++) {
             byViewer.remove(record.getIdleLeaves(i).getViewer());
         }
-        // Until a planner has tied the clock to its agent's site time, only the time of day moves it on.
-        boolean adrift = saved.hasUplink() && (record.hasOwner() || !saved.hasSiteMs());
-        long carriedMs = adrift ? saved.getNowMs() + Math.max(0, record.getWallMs() - saved.getWallMs()) : 0;
-        if (record.hasOwner() && adrift) {
-            saved = saved.toBuilder()
-                    .setNowMs(carriedMs)
-                    .setWallMs(record.getWallMs())
-                    .clearSiteMs()
-                    .build();
-        }
+        saved = savedAfter(saved, record);
         if (record.hasHolds()) {
-            long nowMs = Math.max(carriedMs, record.getHolds().getNowMs());
-            // A leader that has not heard the site repeats the saved time, which is no newer for that.
-            boolean repeated = saved.hasSiteMs() && nowMs == saved.getNowMs();
-            saved = record.getHolds().toBuilder()
-                    .setNowMs(nowMs)
-                    .setWallMs(repeated ? saved.getWallMs() : record.getWallMs())
-                    .clearReservations()
-                    .clearClaimAges()
-                    .build();
+            long nowMs = saved.getNowMs();
             record.getRefusalsList()
                     .forEach(refusal -> reservationFor(refusal, nowMs).ifPresent(this::add));
             while (!byViewer.isEmpty()

@@ -1,5 +1,7 @@
 package tv.tiercast.core.chain;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -85,6 +87,8 @@ final class ModelShard {
             }
         });
         history.addAll(passed);
+        assertThat(receipt.getMiscounted()).as("a step is miscounted").isFalse();
+        assertThat(append.getStepsList()).allMatch(ChainStep::hasCounts);
         if (receipt.getBroken() != BrokenRule.NO_RULE_BROKEN) {
             brokenRules.add(receipt.getBroken());
             site.time.tell("an append of", from, "breaks", receipt.getBroken(), receipt.getDetail());

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.Measurements;
@@ -15,17 +16,27 @@ import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** What a {@link QueryHandler} may read of one site. */
 public interface SiteView {
-    /** What the site is known to have delivered. */
+    /** Of what the site is known to have delivered. */
+    default SiteFacts facts() {
+        return SiteFacts.of(ledger());
+    }
+
+    /** Of the newest step that is stored. The site may void that instead of delivering it. */
+    default SiteFacts unconfirmedFacts() {
+        return SiteFacts.of(unconfirmedLedger());
+    }
+
+    /** The ledger of {@link #facts}, for what takes its viewers. */
     Ledger ledger();
 
-    /** What {@link #ledger} becomes if the site delivers all that is stored. It may void that instead. */
+    /** That of {@link #unconfirmedFacts}. */
     default Ledger unconfirmedLedger() {
         return ledger();
     }
 
     /** The ledger's budget, with the declarations and settings that the site has yet to take. */
     default Budget dueBudget() {
-        return ledger().budget();
+        return facts().budget();
     }
 
     /** As its owner last counted it. */
@@ -35,21 +46,21 @@ public interface SiteView {
 
     /** The newest, which may not have opened the site yet. */
     default Owner owner() {
-        return ledger().owner();
+        return facts().owner();
     }
 
     /** The last owner that is known to have opened the site, perhaps only from a backup. */
     default LastOpener lastOpener() {
-        return openerOf(ledger());
+        return openerOf(facts());
     }
 
-    static LastOpener openerOf(Ledger ledger) {
+    static LastOpener openerOf(SiteFacts facts) {
         return LastOpener.newBuilder()
-                .setSite(ledger.site())
+                .setSite(facts.site())
                 .setOwner(Owner.newBuilder()
-                        .setClockId(ledger.owner().getClockId())
-                        .setViewerAddress(ledger.owner().getViewerAddress()))
-                .setVersion(ledger.version())
+                        .setClockId(facts.owner().getClockId())
+                        .setViewerAddress(facts.owner().getViewerAddress()))
+                .setVersion(facts.version())
                 .build();
     }
 

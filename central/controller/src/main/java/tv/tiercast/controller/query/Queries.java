@@ -14,6 +14,7 @@ import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -110,11 +111,11 @@ public final class Queries implements QueryHandler {
             Consumer<SiteView> visit) {
         int visited = 0;
         for (SiteView site : sites) {
-            if (site.ledger().site() < page.getFromSite()) {
+            if (site.facts().site() < page.getFromSite()) {
                 continue;
             }
             if (visited >= size) {
-                reply.setNextSite(site.ledger().site());
+                reply.setNextSite(site.facts().site());
                 return;
             }
             visited += weight.applyAsInt(site);
@@ -126,12 +127,12 @@ public final class Queries implements QueryHandler {
         page(shard, page, SITES_PER_PAGE, reply, site -> reply.addStates(state(shard, site)));
         if (page.getFromSite() == 0) {
             shard.sitesEver().stream()
-                    .filter(site -> shard.site(site.ledger().site()) == null
-                            && site.ledger().size() > 0
+                    .filter(site -> shard.site(site.facts().site()) == null
+                            && site.facts().viewers() > 0
                             && site.contact().connected())
                     .forEach(site -> reply.addDrainingBuilder()
-                            .setSite(site.ledger().site())
-                            .setViewers(site.ledger().size()));
+                            .setSite(site.facts().site())
+                            .setViewers(site.facts().viewers()));
         }
     }
 
@@ -152,7 +153,7 @@ public final class Queries implements QueryHandler {
                                         .setLeastKbps(declaration.getKbps()));
                         call.setLeastKbps(Math.min(call.getLeastKbps(), declaration.getKbps()))
                                 .setMostKbps(Math.max(call.getMostKbps(), declaration.getKbps()))
-                                .addSites(site.ledger().site());
+                                .addSites(site.facts().site());
                     }
                 });
         byCall.values().forEach(reply::addDeclared);
@@ -204,7 +205,7 @@ public final class Queries implements QueryHandler {
 
     private static void noteUnreported(SiteView site, Reply.Builder reply) {
         if (site.isUnreported()) {
-            reply.addUnreported(site.ledger().site());
+            reply.addUnreported(site.facts().site());
         }
     }
 
@@ -218,7 +219,7 @@ public final class Queries implements QueryHandler {
             reply.addOpeners(site.lastOpener());
         }
         for (Declaration declaration : site.dueBudget().getDeclarationsList()) {
-            reply.addDeclarationsBuilder().setSite(site.ledger().site()).setDeclaration(declaration);
+            reply.addDeclarationsBuilder().setSite(site.facts().site()).setDeclaration(declaration);
         }
     }
 
@@ -229,10 +230,10 @@ public final class Queries implements QueryHandler {
                 .setDueBudget(site.dueBudget())
                 .addAllRefused(RefusedDemand.of(site.ledger(), site.wallMs()))
                 .addAllSeries(withSeries ? site.series() : List.of());
-        if (site.ledger().owner().getEpoch() == 0 && site.ledger().size() == 0) {
+        if (site.facts().owner().getEpoch() == 0 && site.facts().viewers() == 0) {
             copy.getLedgerBuilder().setBudget(site.dueBudget()); // no other is in force at a site that was never opened
         }
-        if (site.unconfirmedLedger().version() > site.ledger().version()) {
+        if (site.unconfirmedFacts().version() > site.facts().version()) {
             copy.getLedgerBuilder().addAllUnconfirmed(LedgerDifference.moves(site.ledger(), site.unconfirmedLedger()));
         }
         return copy.build();
@@ -254,13 +255,16 @@ public final class Queries implements QueryHandler {
     }
 
     private static boolean isFresh(SiteView site) {
-        return site.measurements().isFresh(site.ledger().owner().getClockId(), site.siteNowMs());
+        return site.measurements().isFresh(site.facts().owner().getClockId(), site.siteNowMs());
     }
 
     /** It makes no pass over the viewers. */
     public static SiteState state(ShardView shard, SiteView site) {
-        Ledger ledger = site.ledger();
-        Shortage shortage = Shortage.isPossible(shard.lineup(), ledger) ? site.shortage() : Shortage.NONE;
+        SiteFacts facts = site.facts();
+        boolean mayBeShort = facts.rationed() > 0
+                || facts.parked() > 0
+                || Shortage.isTight(shard.lineup(), facts.budgetKbps(), facts.loadKbps());
+        Shortage shortage = mayBeShort ? site.shortage() : Shortage.NONE;
         SiteView.Contact contact = site.contact();
         SiteState.Builder state = SiteState.newBuilder()
                 .setPortsVersion(site.ports().getVersion())
@@ -271,29 +275,29 @@ public final class Queries implements QueryHandler {
                 .ifPresent(state::setReadingDueFirst);
         countShortage(site, shortage, state);
         if (state.getRecovering()) {
-            HoldEnd.wallMs(ledger.holds().saved()).ifPresent(state::setHoldEndsWallMs);
+            HoldEnd.wallMs(facts.holds()).ifPresent(state::setHoldEndsWallMs);
         }
         site.steersVideo().ifPresent(state::setSteersVideo);
         state.setWithoutTier(shortage.withoutTier())
-                .setRefused(RefusedDemand.of(ledger, site.wallMs()).size())
-                .setDark(new Darkness(site.vitals()).count(ledger));
-        if (ledger.budget().hasLinkShare()) {
-            state.setLinkShare(ledger.budget().getLinkShare());
+                .setRefused(RefusedDemand.of(site.ledger(), site.wallMs()).size())
+                .setDark(new Darkness(site.vitals()).count(site.ledger()));
+        if (facts.budget().hasLinkShare()) {
+            state.setLinkShare(facts.budget().getLinkShare());
         }
         long dueKbps = Budgets.effectiveKbps(site.dueBudget());
-        state.setBudgetKbps(ledger.owner().getEpoch() == 0 ? dueKbps : ledger.budgetKbps());
+        state.setBudgetKbps(facts.owner().getEpoch() == 0 ? dueKbps : facts.budgetKbps());
         if (dueKbps != state.getBudgetKbps()) {
             state.setPendingBudgetKbps(dueKbps);
         }
-        return state.setSite(ledger.site())
+        return state.setSite(facts.site())
                 .setOwner(site.owner())
-                .setVersion(site.unconfirmedLedger().version())
-                .setConfigVersion(ledger.configVersion())
+                .setVersion(site.unconfirmedFacts().version())
+                .setConfigVersion(facts.configVersion())
                 .setSilentSinceStart(contact.silentMs() == Long.MAX_VALUE)
                 .setKeysVersion(site.keysVersion())
-                .setViewers(ledger.size())
-                .setGroups(ledger.groups().carried())
-                .setCommittedKbps(ledger.loadKbps())
+                .setViewers(facts.viewers())
+                .setGroups(facts.groups())
+                .setCommittedKbps(facts.loadKbps())
                 .setAgent(site.owner().getViewerAddress())
                 .setSentKbps(contact.sentKbps())
                 .setSentBytes(contact.sentBytes())
@@ -304,7 +308,7 @@ public final class Queries implements QueryHandler {
                 .addAllVitals(site.vitals())
                 .setUnreported(site.isUnreported())
                 .setMaintenance(PlannedBudgets.isUnderMaintenance(site.dueBudget()))
-                .setPutsOff(SiteTerms.putsOff(ledger.budget()))
+                .setPutsOff(SiteTerms.putsOff(facts.budget()))
                 .build();
     }
 
@@ -312,7 +316,7 @@ public final class Queries implements QueryHandler {
     private static void countShortage(SiteView site, Shortage shortage, SiteState.Builder state) {
         SiteView.Contact contact = site.contact();
         StandingFallback fallback = site.fallback();
-        int parked = site.ledger().parked();
+        int parked = site.facts().parked();
         if (fallback != null) {
             // Those who were lowered before may be among the moved, so this is the least that it can be.
             int lowered = Math.max(shortage.lowered(), fallback.getMoved()) - (fallback.getParked() - parked);

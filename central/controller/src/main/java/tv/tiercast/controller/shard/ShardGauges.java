@@ -12,7 +12,7 @@ public record ShardGauges(boolean leading, int sites, int connectedSites, long v
         long viewers = 0;
         for (StoredSite site : sites) {
             connected += site.isConnected() ? 1 : 0;
-            viewers += site.ledger().size();
+            viewers += site.facts().viewers();
         }
         return new ShardGauges(leading, sites.size(), connected, viewers);
     }

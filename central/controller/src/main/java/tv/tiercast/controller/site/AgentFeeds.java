@@ -8,7 +8,7 @@ import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.wire.PeerMessage;
-import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.chain.SiteReceipt;
@@ -259,9 +259,9 @@ final class AgentFeeds {
     /** The versions of the configuration under which the site's viewers may have got their tiers. */
     private Stream<Long> plannedUnder(Agent agent) {
         return Stream.concat(
-                Stream.of(log.base(), log.end())
-                        .filter(ledger -> ledger.size() > 0)
-                        .map(Ledger::configVersion),
+                Stream.of(log.delivered(), log.stored())
+                        .filter(facts -> facts.viewers() > 0)
+                        .map(SiteFacts::configVersion),
                 Stream.of(agent.tableConfigVersion).filter(version -> version > 0));
     }
 

@@ -128,7 +128,7 @@ final class OwnerSurvey {
     }
 
     private long servesForMs() {
-        return log.base().size() / VIEWERS_PER_MS;
+        return log.delivered().viewers() / VIEWERS_PER_MS;
     }
 
     private void closeThrough(long id) {

@@ -16,6 +16,7 @@ import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.chain.Declared;
 import tv.tiercast.core.chain.HiddenCuts;
+import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.CallClock;
 import tv.tiercast.core.ledger.Ledger;
@@ -105,7 +106,7 @@ public final class SiteLog {
 
     /** Whether a snapshot may leave it out. */
     public boolean isBlank() {
-        return logIndex == 0 && base().version() == 0 && restoredOpener == null;
+        return logIndex == 0 && delivered().version() == 0 && restoredOpener == null;
     }
 
     /** Applies a step that release 0.6.0 or an earlier one has logged. */
@@ -210,7 +211,7 @@ public final class SiteLog {
     }
 
     LastOpener lastOpener() {
-        return restoredOpener != null ? restoredOpener : SiteView.openerOf(base());
+        return restoredOpener != null ? restoredOpener : SiteView.openerOf(delivered());
     }
 
     ChainKeeper keeper() {
@@ -229,12 +230,20 @@ public final class SiteLog {
         return keeper().chain().end();
     }
 
+    SiteFacts delivered() {
+        return keeper().chain().baseFacts();
+    }
+
+    SiteFacts stored() {
+        return keeper().chain().endFacts();
+    }
+
     Declared declared() {
         return keeper().declared();
     }
 
     int site() {
-        return keeper.chain().base().site();
+        return keeper.chain().baseFacts().site();
     }
 
     /** Whether the site has yet to be opened since a restore or a recovery, so that the base may be far behind it. */

@@ -64,7 +64,7 @@ final class SiteRevisions {
                     .setHandedBack(TableTerms.newBuilder().addAllDeclarations(lost.toTakeBack())));
         }
         Budget next = committed();
-        if (log.base().configVersion() == 0) {
+        if (log.delivered().configVersion() == 0) {
             next = propose(queue, next, host.node().fleet().restoredDeclarations(log.site()), 0);
         }
         proposeShares(queue);
@@ -79,11 +79,11 @@ final class SiteRevisions {
     boolean holdsCut() {
         return !held.all().isEmpty()
                 && Budgets.effectiveKbps(held.addTo(dueBudget()))
-                        < Math.min(log.end().loadKbps(), Budgets.effectiveKbps(dueBudget()));
+                        < Math.min(log.stored().loadKbps(), Budgets.effectiveKbps(dueBudget()));
     }
 
     Budget dueBudget() {
-        Budget sites = log.base().budget();
+        Budget sites = log.delivered().budget();
         ClusterView fleet = host.node().fleet();
         long configVersion = fleet.lineup().version();
         if (due == null
@@ -134,9 +134,9 @@ final class SiteRevisions {
     /** A declaration that the site has not taken is in no version yet. */
     void describe(DeclarationOutcome.Builder outcome, long revision) {
         outcome.setSite(log.site())
-                .setVersion(log.base().budget().getRevision() >= revision ? log.budgetVersion() : 0)
+                .setVersion(log.delivered().budget().getRevision() >= revision ? log.budgetVersion() : 0)
                 .setBudgetKbps(Budgets.effectiveKbps(dueBudget()))
-                .setCommittedKbps(log.base().loadKbps());
+                .setCommittedKbps(log.delivered().loadKbps());
     }
 
     /** A site that has yet to report may have a later uplink than ours. */

@@ -22,6 +22,7 @@ import tv.tiercast.controller.story.ViewerHistory;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.controller.wire.SiteWrite;
+import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -104,7 +105,7 @@ public final class StoredSite implements SiteView {
         for (int i = 0; i < append.getStepsCount(); i++) {
             changes += append.getSteps(i).getRecord().getChangesCount();
         }
-        return owner.isRelayed() || changes > ledger().size() / 4;
+        return owner.isRelayed() || changes > facts().viewers() / 4;
     }
 
     /** It throws nothing, whatever the site has put in the write. */
@@ -209,6 +210,16 @@ public final class StoredSite implements SiteView {
     }
 
     @Override
+    public SiteFacts facts() {
+        return log.delivered();
+    }
+
+    @Override
+    public SiteFacts unconfirmedFacts() {
+        return log.stored();
+    }
+
+    @Override
     public Ledger ledger() {
         return log.base();
     }
@@ -228,7 +239,7 @@ public final class StoredSite implements SiteView {
     public Shortage shortage() {
         return owner.summary().hasShortage()
                 ? Shortage.of(owner.summary().getShortage())
-                : new Shortage(ledger().rationed(), ledger().rationed() > 0, 0);
+                : new Shortage(facts().rationed(), facts().rationed() > 0, 0);
     }
 
     @Override
@@ -258,7 +269,7 @@ public final class StoredSite implements SiteView {
     @Override
     public @Nullable StandingFallback fallback() {
         FallbackNotice cut = owner.summary().getUnstoredCut();
-        return cut.getNumber() > ledger().version()
+        return cut.getNumber() > facts().version()
                 ? StandingFallback.newBuilder()
                         .setBudgetKbps(cut.getBudgetKbps())
                         .setLoadKbps(cut.getLoadKbps())
@@ -309,13 +320,13 @@ public final class StoredSite implements SiteView {
     @Override
     public Contact contact() {
         SiteSummary summary = owner.summary();
-        boolean delivered = ledger().budget().getRevision() > 0; // the log of 0.5.0 does not say
+        boolean delivered = facts().budget().getRevision() > 0; // the log of 0.5.0 does not say
         boolean pending = owner().getEpoch() != 0
-                && (!delivered || !log.isFigureSaved() || Budgets.effectiveKbps(dueBudget()) != ledger().budgetKbps());
+                && (!delivered || !log.isFigureSaved() || Budgets.effectiveKbps(dueBudget()) != facts().budgetKbps());
         return new Contact(
                 isConnected(),
                 owner.silentMs(),
-                delivered ? ledger().version() : 0,
+                delivered ? facts().version() : 0,
                 pending,
                 summary.getForwarderDown(),
                 summary.getSentBytes(),
@@ -400,6 +411,9 @@ public final class StoredSite implements SiteView {
         if (receipt.getBroken() == BrokenRule.UNFIT_STEP || receipt.getBroken() == BrokenRule.TOO_FAR_AHEAD) {
             intake.onUnfit(receipt.getDetail());
         }
+        if (receipt.getMiscounted()) {
+            intake.onMiscounted();
+        }
         if (log.budgetVersion() != budgetVersion) {
             sample();
         }
@@ -410,9 +424,9 @@ public final class StoredSite implements SiteView {
         long sentKbps = isConnected() ? owner.summary().getSentKbps() : 0;
         StandingFallback fallback = fallback();
         if (fallback != null) {
-            series.sample(wallMs, fallback, ledger().size(), sentKbps);
-        } else if (owner.isHeard() && ledger().owner().getEpoch() != 0) {
-            series.sample(wallMs, ledger(), sentKbps);
+            series.sample(wallMs, fallback, facts().viewers(), sentKbps);
+        } else if (owner.isHeard() && facts().owner().getEpoch() != 0) {
+            series.sample(wallMs, facts(), sentKbps);
         }
     }
 

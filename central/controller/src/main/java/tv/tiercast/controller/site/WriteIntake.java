@@ -80,7 +80,8 @@ final class WriteIntake {
             return false;
         }
         long generation = log.awaitedIn(host.node().fleet());
-        logged.setOwner(policy.successor(attach, clockId, present, log.base().budget()))
+        logged.setOwner(policy.successor(
+                        attach, clockId, present, log.delivered().budget()))
                 .setReplacesEpoch(present.getEpoch())
                 .setKnownEpoch(Epochs.carriedInto(generation, rival.getEpoch()))
                 .setKnownVersion(Math.max(generation, claim.getKnownVersion()))
@@ -140,7 +141,7 @@ final class WriteIntake {
                 break;
             }
             bytes += CodedOutputStream.computeMessageSize(SiteAppend.STEPS_FIELD_NUMBER, step);
-            copied += Math.max(Steps.rowsVisited(step, log.base()), Steps.rowsVisited(step, log.end()));
+            copied += Math.max(Steps.rowsVisited(step, log.delivered()), Steps.rowsVisited(step, log.stored()));
             boolean full = bytes > StepLimits.MAX_STEP_BYTES
                     || copied > MAX_COPIED_VIEWERS
                     || kept.getStepsCount() == StepLimits.MAX_TAIL_STEPS
@@ -161,6 +162,10 @@ final class WriteIntake {
     void onUnfit(String detail) {
         host.node().counters().count(Counter.STEPS_REJECTED);
         warn("its agent has written a record that cannot be stored: " + detail);
+    }
+
+    void onMiscounted() {
+        warn("its agent has miscounted a record, which is stored all the same");
     }
 
     /** Only a whole log would make up for what an outdated table lacks. */

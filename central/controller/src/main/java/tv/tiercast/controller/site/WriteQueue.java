@@ -102,7 +102,7 @@ public final class WriteQueue {
 
     /** The chain's end, once all that is under way has been stored. */
     long expectedVersion() {
-        return openAppends > 0 ? openVersion : log.end().version();
+        return openAppends > 0 ? openVersion : log.stored().version();
     }
 
     void addRevision(SiteWrite.Builder revision) {
@@ -116,7 +116,7 @@ public final class WriteQueue {
         long clockId = write.getClaim().getOwner().getClockId();
         if (!claimants.contains(clockId)
                 && (log.keeper().isGranted(clockId) || draw(claims, SIXTIETHS))
-                && add(write, Haste.AT_ONCE, log.end().size())) {
+                && add(write, Haste.AT_ONCE, log.stored().viewers())) {
             claimants.add(clockId);
         }
     }
@@ -124,7 +124,7 @@ public final class WriteQueue {
     void addAppend(SiteAppend append) {
         long rows = 0;
         for (ChainStep step : append.getStepsList()) {
-            rows += Steps.rowsVisited(step, log.end());
+            rows += Steps.rowsVisited(step, log.stored());
         }
         if (opens(append) && !draw(openings, SIXTIETHS)) {
             return;
@@ -177,7 +177,7 @@ public final class WriteQueue {
     private Haste hasteOf(SiteAppend append) {
         if (opens(append)) {
             return Budgets.effectiveKbps(append.getSteps(0).getOpening().getBudget())
-                            < log.base().loadKbps()
+                            < log.delivered().loadKbps()
                     ? Haste.CUT_OPENING
                     : Haste.OPENING;
         }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.StandingFallback;
-import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.chain.SiteFacts;
 
 /** The budget and load that a site has applied over the last few minutes: a sample every two seconds, and at each new budget. */
 public final class LoadSeries {
@@ -21,9 +21,9 @@ public final class LoadSeries {
         return period != last;
     }
 
-    public void sample(long wallMs, Ledger ledger, long sentKbps) {
-        long rates = RowRing.pair(ledger.budgetKbps(), ledger.loadKbps());
-        long viewers = RowRing.pair(ledger.size(), ledger.parked());
+    public void sample(long wallMs, SiteFacts facts, long sentKbps) {
+        long rates = RowRing.pair(facts.budgetKbps(), facts.loadKbps());
+        long viewers = RowRing.pair(facts.viewers(), facts.parked());
         rows.add(SAMPLES, wallMs, rates, sentKbps, viewers);
     }
 

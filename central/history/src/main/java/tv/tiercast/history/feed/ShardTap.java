@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LedgerImage;
@@ -123,12 +124,12 @@ public final class ShardTap implements Chronicler {
                 .setBusy(view.isBusy());
         int copied = 0;
         for (SiteView site : view.sites()) {
-            Ledger ledger = site.ledger();
-            if (versions.get(ledger.site()) != ledger.version()) {
-                boolean sent = copied < COPIED_VIEWERS_PER_TICK && !spool.isHalfFull() && copy(ledger);
-                versions.set(ledger.site(), sent ? ledger.version() : NOT_FOLLOWED);
-                copied += 1 + ledger.size();
-                look.setMissedRecords(look.getMissedRecords() || ledger.version() > 0); // a new site has had none
+            SiteFacts facts = site.facts();
+            if (versions.get(facts.site()) != facts.version()) {
+                boolean sent = copied < COPIED_VIEWERS_PER_TICK && !spool.isHalfFull() && copy(site.ledger());
+                versions.set(facts.site(), sent ? facts.version() : NOT_FOLLOWED);
+                copied += 1 + facts.viewers();
+                look.setMissedRecords(look.getMissedRecords() || facts.version() > 0); // a new site has had none
             }
             look.addSites(SiteLooks.at(site));
         }

@@ -2,8 +2,8 @@ package tv.tiercast.history.feed;
 
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.StandingFallback;
+import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.history.feed.wire.SiteLook;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -15,24 +15,24 @@ final class SiteLooks {
     private SiteLooks() {}
 
     static SiteLook at(SiteView site) {
-        Ledger ledger = site.ledger();
+        SiteFacts facts = site.facts();
         SiteView.Contact contact = site.contact();
         Budget due = site.dueBudget();
         SiteLook.Builder look = SiteLook.newBuilder()
-                .setSite(ledger.site())
-                .setViewers(ledger.size())
+                .setSite(facts.site())
+                .setViewers(facts.viewers())
                 .setConnected(contact.connected())
                 .setUnreported(site.isUnreported())
                 .setUnknown(site.isUnreported() && site.lastOpener().getOwner().getClockId() != 0)
                 .setBlackedOut(contact.forwarderDown() && !site.steersVideo().orElse(false));
         StandingFallback fallback = site.fallback();
         if (fallback == null) {
-            look.setParked(ledger.parked())
-                    .setLowered(ledger.rationed())
-                    .setBudgetKbps(ledger.owner().getEpoch() == 0 ? Budgets.effectiveKbps(due) : ledger.budgetKbps())
-                    .setLoadKbps(ledger.loadKbps());
+            look.setParked(facts.parked())
+                    .setLowered(facts.rationed())
+                    .setBudgetKbps(facts.owner().getEpoch() == 0 ? Budgets.effectiveKbps(due) : facts.budgetKbps())
+                    .setLoadKbps(facts.loadKbps());
         } else {
-            int belowGoal = Math.max(ledger.rationed() + ledger.parked(), fallback.getMoved());
+            int belowGoal = Math.max(facts.rationed() + facts.parked(), fallback.getMoved());
             look.setFallenBack(true)
                     .setParked(fallback.getParked())
                     .setLowered(Math.max(0, belowGoal - fallback.getParked()))

@@ -143,6 +143,9 @@ final class WatchedChain {
         if (receipt.hasDeclared()) {
             onDeclared(receipt.getDeclared());
         }
+        if (receipt.getMiscounted()) {
+            problems.accept("its owner's counts are not those of a replica's ledger");
+        }
         switch (receipt.getBroken()) {
             case HISTORY_LOST -> {
                 // After a loss this also asks a site to report. The next grant shows whether more has been lost.
