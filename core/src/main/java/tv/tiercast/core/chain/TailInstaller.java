@@ -220,7 +220,7 @@ final class TailInstaller {
         long expiryMs = Long.MAX_VALUE;
         for (Chain.Entry entry : entries) {
             SiteRecord record = entry.step().getRecord();
-
+            Invariants.require(record.getParent() == sentVersion, "a record is installed on its parent");
             add(install, entry.cut() == null || byRules ? record : entry.cut().inRows(chain.at(record.getParent())));
             expiryMs = Math.min(expiryMs, expiryMs(record));
         }
@@ -282,9 +282,6 @@ final class TailInstaller {
             room.onDelivered(version);
             appender.onDelivered(version);
             appender.date(records);
-            if (records.stream().anyMatch(Steps::admitsAnyone)) {
-                appender.onAnswersWaiting();
-            }
             if (early) {
                 appender.onCutDelivered(records.get(0).getParent(), version);
             }
