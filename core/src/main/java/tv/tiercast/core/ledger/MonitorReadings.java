@@ -8,6 +8,9 @@ import tv.tiercast.protocol.ledger.MonitorReading;
 
 /** The readings that a budget keeps beside its lowest, so that a forwarder which loses its disk gets every monitor's back. */
 public final class MonitorReadings {
+    /** The name of the reading that a forwarder infers from loss. No certificate can have it. */
+    public static final String INFERRED = "(congestion)";
+
     private static final int MOST_KEPT = 16;
     private static final int MAX_NAME_CHARS = 255;
 
@@ -19,6 +22,11 @@ public final class MonitorReadings {
     /** The lower of what a monitor allows TV, and the site's share of its link if that is known. */
     public static long tvKbps(long kbps, long uplinkKbps, double share) {
         return uplinkKbps > 0 ? Math.min(kbps, Budgets.tvKbps((double) uplinkKbps, share)) : kbps;
+    }
+
+    /** Whether the budget is what it is because the uplink has lost packets. */
+    public static boolean isInferred(Budget budget) {
+        return budget.getLinkMonitor().equals(INFERRED) && budget.getLinkKbps() == Budgets.effectiveKbps(budget);
     }
 
     /** The very same budget if it has them already, or as good as. */

@@ -538,13 +538,10 @@ public final class LinkFilter extends LossWindow {
         return ladderKbps[next];
     }
 
-    /**
-     * A paced stream cannot show spare capacity, so the viewer is offered a tier to try. While its channel is short of
-     * packets upstream, a higher tier would look worse, and could not be judged.
-     */
+    /** A paced stream cannot show spare capacity, so the viewer is offered a tier to try. */
     private int trialKbps(int[] ladderKbps, boolean sameChannel, int count, long nowMs) {
         if (anyHas(count, CAPACITY)
-                || (sameChannel ? anyHas(count, OVERFLOW) : anyOverflowsOwnLine(count))
+                || (sameChannel ? overflowBarsTrial(count) : anyOverflowsOwnLine(count))
                 || (tierKbps() > 0 && mostKbps(count) == 0)) {
             return tierKbps();
         }

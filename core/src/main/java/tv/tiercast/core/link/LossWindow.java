@@ -5,7 +5,7 @@ abstract class LossWindow extends ReportWindow {
     /** A paced stream that loses this much, and arrives below its rate, does not fit. */
     static final int OVERFLOW_LOSS_PPM = 20_000;
 
-    /** A paced viewer whose group keeps losing more is lowered. Without a reading, nothing else makes an uplink fit. */
+    /** A paced viewer whose group keeps losing more is lowered, if nothing else would make its uplink fit. */
     private static final int MOST_UPSTREAM_OVERFLOW_PPM = 50_000;
 
     /** The second before a report, and what its date may be off by. */
@@ -29,6 +29,9 @@ abstract class LossWindow extends ReportWindow {
     // A report of its present group is of an overflow, and the forwarder has measured one for seconds.
     private static final Column LASTING_OVERFLOW = LAYOUT.add(1);
     private static final Column LASTING_DEEP_OVERFLOW = LAYOUT.add(1);
+
+    /** See {@link UpstreamLoss#isJudged}. */
+    private static final Column JUDGED = LAYOUT.add(1);
 
     /** What was lost upstream for each fresh report, in 16 bits, the newest lowest. */
     private static final int UPSTREAM = LAYOUT.addCells(1);
@@ -60,10 +63,11 @@ abstract class LossWindow extends ReportWindow {
                 long ppm = ofThisGroup ? upstream.worstPpm(channel, kbps, atMs) : upstream.worstPpm(atMs);
                 units |= ((ppm + UPSTREAM_UNIT_PPM - 1) / UPSTREAM_UNIT_PPM) << (i * Short.SIZE);
                 mostPpm = Math.max(mostPpm, lossPpm(i));
-                overflows |= ofThisGroup && has(i, OVERFLOW);
+                overflows |= ofThisGroup && has(i, OVERFLOW) && !upstream.isJudged();
             }
         }
         setCell(UPSTREAM, units);
+        set(JUDGED, upstream.isJudged());
         set(LASTING_OVERFLOW, overflows && upstream.keepsLosing(channel, kbps, OVERFLOW_LOSS_PPM));
         set(LASTING_DEEP_OVERFLOW, overflows && upstream.keepsLosing(channel, kbps, MOST_UPSTREAM_OVERFLOW_PPM + 1));
         set(LACKS_NEWEST_FIGURE, mostPpm > 0 && upstream.lags(newestArrivedMs()));
@@ -96,6 +100,11 @@ abstract class LossWindow extends ReportWindow {
     /** Whether its stream keeps overflowing upstream, by so much that a lower tier must be tried. */
     final boolean overflowsUpstream(boolean afterRaise) {
         return !is(UNEXPLAINED) && is(afterRaise ? LASTING_OVERFLOW : LASTING_DEEP_OVERFLOW);
+    }
+
+    /** Whether a higher tier of its channel would overflow too, with nothing to stop that. */
+    final boolean overflowBarsTrial(int count) {
+        return is(JUDGED) ? anyOverflowsOwnLine(count) : anyHas(count, OVERFLOW);
     }
 
     final boolean anyOverflowsOwnLine(int count) {

@@ -38,6 +38,7 @@ public final class UpstreamLoss {
     private final Long2ObjectMap<int[]> byGroup = new Long2ObjectOpenHashMap<>(0);
 
     private boolean measured;
+    private boolean judged;
     private long heardMs = NEVER;
     private long unknownFromMs = NEVER;
     private long unknownUntilMs = NEVER;
@@ -50,6 +51,7 @@ public final class UpstreamLoss {
         long first = Math.min(slotOf(nowMs), slotOf(Math.max(heardMs, nowMs - LONGEST_GAP_MS)) + 1);
         byGroup.values().removeIf(ring -> advance(ring, nowMs));
         measured = true;
+        judged = loss.getJudged();
         heardMs = nowMs;
         for (GroupLoss group : loss.getGroupsList()) {
             int ppm = (int) Math.min(1_000_000, Integer.toUnsignedLong(group.getLossPpm()));
@@ -106,6 +108,11 @@ public final class UpstreamLoss {
     /** The same for a report that may be of any group. */
     int worstPpm(long measuredMs) {
         return worstPpm(byGroup.get(WORST_GROUP), measuredMs);
+    }
+
+    /** Whether the forwarder gives a reading if the uplink is overfull, so that no viewer need find that out by itself. */
+    boolean isJudged() {
+        return measured && judged;
     }
 
     /** Whether the group has lost this much in most of the last few seconds. One burst shows for only 1.1 s. */

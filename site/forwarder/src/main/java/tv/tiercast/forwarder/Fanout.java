@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -219,6 +220,13 @@ final class Fanout implements Holdings {
     @Override
     public SiteTiers tiers() {
         return ledger.budget().getTiers();
+    }
+
+    @Override
+    public List<Feed> carried() {
+        return Arrays.stream(traffic.groups())
+                .mapToObj(group -> new Feed(GroupKey.channel(group), GroupKey.kbps(group), 0, 0))
+                .toList();
     }
 
     @Override

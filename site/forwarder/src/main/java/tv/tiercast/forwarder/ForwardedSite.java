@@ -52,6 +52,7 @@ final class ForwardedSite {
     private final SiteReadings readings;
     private final MonitorWatch monitors;
     private final OwnReading own;
+    private final InferredReading inferred;
     private final @Nullable SwitchTrials trials;
     private final CatchUp catchUp = new CatchUp();
     private final LateReadings late = new LateReadings();
@@ -83,8 +84,9 @@ final class ForwardedSite {
         this.savedVersion = saved.ledger().version();
         this.readings = new SiteReadings(saved.readings(), delivered.ledger().budget());
         this.capacity = readings.capacity();
-        this.monitors = new MonitorWatch(capacity.hasKbps() && !readings.has(OwnReading.NAME), nowUs);
+        this.monitors = new MonitorWatch(!readings.isEmpty() && !readings.has(OwnReading.NAME), nowUs);
         this.own = new OwnReading(readings, saved.ledger().version() == 0, nowUs);
+        this.inferred = new InferredReading(readings);
         this.colleagues = new SiteAgents(id, outbox, pulses);
         this.tiers = plane.steersVideo()
                 ? TierFacts.tidied(saved.ledger().budget().getTiers())
@@ -289,6 +291,9 @@ final class ForwardedSite {
     void watch(Link link, Watch wants, long nowUs) {
         watchers.removeIf(watcher -> watcher.link == link);
         watchers.add(new Watcher(link, wants));
+        if (inferred.reading().hasKbps()) {
+            outbox.add(link, event().setInferred(inferred.reading()));
+        }
         if (wants.getRoster()) {
             colleagues.showRoster(link);
         }
@@ -394,10 +399,15 @@ final class ForwardedSite {
     }
 
     /** Call it every 100 ms. */
-    void sendLoss() {
+    void followLoss(long nowUs, long wallMs) {
         if (plane().measuresLoss()) {
-            MeasuredLoss loss = plane().takeLoss();
+            MeasuredLoss loss =
+                    plane().takeLoss().toBuilder().setJudged(inferred.judges()).build();
             agents.forEach(agent -> outbox.add(agent, event().setLoss(loss)));
+        }
+        if (inferred.review(plane().arrivals(nowUs), fanout, nowUs, wallMs)) {
+            watchers.forEach(watcher -> outbox.add(watcher.link, event().setInferred(inferred.reading())));
+            followReadings(nowUs);
         }
     }
 
@@ -406,6 +416,7 @@ final class ForwardedSite {
                 .addAllAttached(monitors.releases())
                 .addAllConcerns(monitors.refusedKeys())
                 .addAllConcerns(own.concerns())
+                .addAllConcerns(inferred.concerns())
                 .addAllConcerns(monitors.review(readings.monitors(false), clockUs.getAsLong()))
                 .build();
         Counters whole = Readouts.counters(fanout, clockUs, isWatchedFor(Watch::getGroupCounters))

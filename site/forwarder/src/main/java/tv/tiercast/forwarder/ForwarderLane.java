@@ -152,6 +152,7 @@ final class ForwarderLane {
                 case BRIEF -> answers.add(site.inTurn(() -> site.colleagues().brief(link, call.getBrief())));
                 case SET_CAPACITY -> read(link, site, call.getSetCapacity(), entries, answers);
                 case SET_LOSS -> site.plane().assumeLoss(call.getSetLoss());
+                case SET_PATH -> site.plane().assumePath(call.getSetPath());
                 case RELAY_BEAT -> onRelayBeat(link, site, call.getRelayBeat());
                 case SET_TIERS -> site.plane().assumeTiers(call.getSetTiers());
                 case BODY_NOT_SET -> throw new IllegalArgumentException("a call without a body was let through");
@@ -380,7 +381,7 @@ final class ForwarderLane {
             ForwardedSite site = sites.get(i);
             site.releaseIfDue(nowUs);
             site.endDueHandoffs(nowUs);
-            site.sendLoss();
+            site.followLoss(nowUs, wallMs.getAsLong());
             if (i % TICKS_PER_COUNTERS == tick) {
                 site.onWallTime(wallMs.getAsLong());
                 reviewOwnReading(site);

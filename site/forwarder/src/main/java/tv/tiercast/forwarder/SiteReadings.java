@@ -32,7 +32,7 @@ final class SiteReadings {
     private static final class Source {
         final String name;
         final LinkCapacity reading;
-        /** A monitor's link, or the {@link OwnReading}. Null if the reading is from the disk or the table. */
+        /** A monitor's link, the {@link OwnReading} or the {@link InferredReading}. Null if the reading is from the disk or the table. */
         final @Nullable Object link;
 
         boolean heard;
@@ -42,6 +42,10 @@ final class SiteReadings {
             this.reading = reading;
             this.link = link;
             this.heard = link != null;
+        }
+
+        boolean isInferred() {
+            return name.equals(MonitorReadings.INFERRED);
         }
     }
 
@@ -209,8 +213,20 @@ final class SiteReadings {
         return false;
     }
 
+    /** The lowest under that name. */
+    OptionalLong kbpsOf(String monitor) {
+        OptionalLong lowest = OptionalLong.empty();
+        for (Source source : sources) {
+            if (source.name.equals(monitor) && source.reading.getKbps() <= lowest.orElse(Long.MAX_VALUE)) {
+                lowest = OptionalLong.of(source.reading.getKbps());
+            }
+        }
+        return lowest;
+    }
+
+    /** Whether nothing has read the link itself. */
     boolean isEmpty() {
-        return sources.isEmpty();
+        return sources.stream().allMatch(Source::isInferred);
     }
 
     /** Whether the {@link OwnReading} counted when it was last reviewed, which may have been before a restart. */
@@ -370,7 +386,7 @@ final class SiteReadings {
     /** The monitors whose readings stand, and that are or are not heard. */
     List<String> monitors(boolean heard) {
         return sources.stream()
-                .filter(source -> source.heard == heard)
+                .filter(source -> source.heard == heard && !source.isInferred())
                 .map(source -> source.name)
                 .toList();
     }

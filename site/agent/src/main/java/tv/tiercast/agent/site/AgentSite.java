@@ -189,7 +189,7 @@ public final class AgentSite implements Standing {
             case ROSTER -> onRoster(event.getRoster(), nowMs);
             case APPLIED -> restsUntilMs = 0;
             case BRIEFING -> briefings.take(event.getBriefing(), ownership.owned(), nowMs);
-            case INSTALLED, DELIVERY, RELAY_ORDERS, BODY_NOT_SET -> {}
+            case INSTALLED, DELIVERY, INFERRED, RELAY_ORDERS, BODY_NOT_SET -> {}
         }
         records.take(event, nowMs);
         if (event.hasInstalled() || event.hasApplied()) {

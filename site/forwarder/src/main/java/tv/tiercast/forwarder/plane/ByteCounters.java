@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder.plane;
 
+import tv.tiercast.protocol.forwarder.UplinkPath;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ public final class ByteCounters implements DataPlane {
 
     private static final long KBPS_MICROS_PER_BYTE = 8_000;
 
+    private final AssumedPath way = new AssumedPath();
+    private @Nullable UplinkPath path;
+    private @Nullable Holdings table;
     private long loadKbps;
     private long countedUntilUs;
     private long sentBytes;
@@ -24,6 +28,7 @@ public final class ByteCounters implements DataPlane {
 
     @Override
     public void deliver(Holdings holdings, LongList viewers, long nowUs) {
+        table = holdings;
         setLoad(holdings.loadKbps(), nowUs);
     }
 
@@ -60,7 +65,7 @@ public final class ByteCounters implements DataPlane {
 
     @Override
     public boolean measuresLoss() {
-        return assumedLoss != null;
+        return assumedLoss != null || path != null;
     }
 
     @Override
@@ -71,6 +76,16 @@ public final class ByteCounters implements DataPlane {
     @Override
     public void assumeLoss(MeasuredLoss loss) {
         assumedLoss = loss;
+    }
+
+    @Override
+    public Arrivals arrivals(long nowUs) {
+        return path == null || table == null ? Arrivals.NONE : way.carry(path, table.carried(), nowUs);
+    }
+
+    @Override
+    public void assumePath(UplinkPath assumed) {
+        path = assumed;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder.plane;
 
+import tv.tiercast.protocol.forwarder.UplinkPath;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLists;
@@ -144,6 +145,14 @@ public interface DataPlane {
 
     /** A simulation's loss, which a plane that sees real packets ignores. */
     default void assumeLoss(MeasuredLoss loss) {}
+
+    /** What has arrived in the last 100 ms. It is called after each {@link #takeLoss}. */
+    default Arrivals arrivals(long nowUs) {
+        return Arrivals.NONE;
+    }
+
+    /** A simulation's uplink, which a plane that sees real packets ignores. */
+    default void assumePath(UplinkPath path) {}
 
     /** Gives each channel's tiers, rising, as far as the forwarder knows them. */
     default void readCatalog(IntFunction<List<Feed>> tiersOfChannel) {}

@@ -27,6 +27,11 @@ public interface Holdings {
         return SiteTiers.getDefaultInstance();
     }
 
+    /** The groups that {@link #loadKbps} counts, without their addresses. */
+    default List<Feed> carried() {
+        return List.of();
+    }
+
     /** The groups to keep joined, with viewers or without. */
     default List<Feed> reserved() {
         return List.of();

@@ -197,6 +197,11 @@ public final class MulticastPlane implements DataPlane {
     }
 
     @Override
+    public Arrivals arrivals(long nowUs) {
+        return new Arrivals(meter.totalBytes(), meter.readUs(), leaveTime.stayUs(), loss.newestCounts());
+    }
+
+    @Override
     public void readCatalog(IntFunction<List<Feed>> tiersOfChannel) {
         tiers.readCatalog(tiersOfChannel);
     }

@@ -24,16 +24,18 @@ public final class UplinkLossMeter implements MulticastSwitch.Tap {
     /** Replaced whole, since the tap's thread reads it. */
     private volatile Long2ObjectMap<List<Stream>> byAddress = new Long2ObjectOpenHashMap<>();
 
+    private List<Arrivals.Count> newestCounts = List.of();
     private boolean overfull;
 
     /** Call it every 100 ms. It counts these groups from now on. */
     public MeasuredLoss take(List<Membership> joined) {
         MeasuredLoss.Builder loss = MeasuredLoss.newBuilder();
         boolean same = joined.size() == streams.size();
+        newestCounts = new ArrayList<>(joined.size());
         for (Membership membership : joined) {
             Stream stream = streams.get(membership);
             same &= stream != null;
-            int ppm = stream == null ? 0 : stream.takePpm();
+            int ppm = stream == null ? 0 : stream.takePpm(membership.feed, newestCounts);
             if (ppm > 0 && membership.feed.kbps() > 0) {
                 loss.addGroupsBuilder()
                         .setChannel(membership.feed.channel())
@@ -50,6 +52,11 @@ public final class UplinkLossMeter implements MulticastSwitch.Tap {
                                 .count()
                 >= Math.max(1, joined.size());
         return loss.build();
+    }
+
+    /** Of the 100 ms before the last {@link #take}. */
+    List<Arrivals.Count> newestCounts() {
+        return newestCounts;
     }
 
     /** Whether half of the groups lose a tenth of their packets. */
@@ -134,7 +141,10 @@ public final class UplinkLossMeter implements MulticastSwitch.Tap {
             lostByReading[reading] += missing;
         }
 
-        synchronized int takePpm() {
+        synchronized int takePpm(Feed feed, List<Arrivals.Count> newest) {
+            if (feed.kbps() > 0) {
+                newest.add(new Arrivals.Count(feed.channel(), sentByReading[reading], lostByReading[reading]));
+            }
             long sent = 0;
             long lost = 0;
             for (int i = 0; i < READINGS; i++) {

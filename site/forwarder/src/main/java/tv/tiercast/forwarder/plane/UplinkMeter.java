@@ -26,6 +26,7 @@ final class UplinkMeter {
     private final Map<Flow, Long> lastRead = new HashMap<>();
 
     private long totalBytes;
+    private long readUs;
     private long movedUs = Long.MIN_VALUE;
 
     UplinkMeter(MulticastSwitch device) {
@@ -45,6 +46,7 @@ final class UplinkMeter {
             }
         }
         lastRead.putAll(read);
+        readUs = nowUs;
     }
 
     void forgetIdle(long nowUs) {
@@ -54,6 +56,10 @@ final class UplinkMeter {
 
     long totalBytes() {
         return totalBytes;
+    }
+
+    long readUs() {
+        return readUs;
     }
 
     long bytes(Flow flow) {

@@ -55,6 +55,7 @@ public enum Check {
     LOAD_OF_A_PORT(Promise.BUDGET),
     REFILL(Promise.FRESH),
     UNMEASURED_OPENING(Promise.FRESH),
+    INFERRED_READING(Promise.FRESH),
 
     STANDSTILL(Promise.CUT_OFF),
     ANSWER_WHILE_CUT_OFF(Promise.CUT_OFF),

@@ -1,5 +1,6 @@
 package tv.tiercast.checker.replay;
 
+import tv.tiercast.protocol.forwarder.UplinkPath;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.ledger.SiteTiers;
@@ -19,6 +20,9 @@ public interface PromiseRule {
 
     /** How the encoders really differ from the catalog, from now on. */
     default void onEncoders(SiteTiers tiers, long atUs) {}
+
+    /** What is really lost on the way to the site, from now on. */
+    default void onPath(UplinkPath path, long atUs) {}
 
     /** The forwarder can no longer be seen. */
     default void onGap(long atUs) {}

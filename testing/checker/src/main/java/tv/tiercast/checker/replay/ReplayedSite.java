@@ -1,5 +1,6 @@
 package tv.tiercast.checker.replay;
 
+import tv.tiercast.protocol.forwarder.LinkCapacity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class ReplayedSite {
     private long readingDueUs;
     private final NavigableSet<Long> fallbacksUs = new TreeSet<>();
     private final List<Cap> pastReadings = new ArrayList<>(0);
+    private final List<Cap> inferred = new ArrayList<>(0);
     private final List<OwnCatalog> ownCatalogs = new ArrayList<>(1);
 
     ReplayedSite(int id, RunFacts run, UnreadSpans unread, Findings findings) {
@@ -158,6 +160,7 @@ public final class ReplayedSite {
         return Stream.of(
                         declarations().caps(),
                         pastReadings.stream(),
+                        inferred.stream(),
                         Stream.of(new Cap(readingKbps, readingDueUs, History.NEVER_US)))
                 .flatMap(caps -> caps)
                 .toList();
@@ -167,6 +170,11 @@ public final class ReplayedSite {
     public boolean wasCappedAt(long kbps, long fromUs, long untilUs) {
         return caps().stream()
                 .anyMatch(cap -> cap.kbps() <= kbps && cap.fromUs() <= untilUs && cap.untilUs() >= fromUs);
+    }
+
+    /** Whether the forwarder has given this very figure as what it infers from loss. */
+    public boolean wasInferred(long kbps) {
+        return inferred.stream().anyMatch(cap -> cap.kbps() == kbps);
     }
 
     /** Whether a new fallback or an early cut was seen between these times. */
@@ -279,6 +287,14 @@ public final class ReplayedSite {
         readingDueUs = kbps == readingKbps ? readingDueUs : dueUs;
         readingSinceUs = kbps == readingKbps ? readingSinceUs : atUs;
         readingKbps = kbps;
+    }
+
+    /** While the forwarder was not watched, it may have changed at any time. */
+    void setInferred(LinkCapacity reading, long atUs) {
+        inferred.replaceAll(cap -> new Cap(cap.kbps(), cap.fromUs(), Math.min(cap.untilUs(), atUs)));
+        if (reading.hasKbps()) {
+            inferred.add(new Cap(reading.getKbps(), Math.min(gapSinceUs(), atUs - SLACK_US), History.NEVER_US));
+        }
     }
 
     void noteFallback(long atUs) {

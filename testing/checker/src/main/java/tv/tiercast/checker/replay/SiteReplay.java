@@ -56,6 +56,8 @@ public final class SiteReplay {
                 }
             }
             case TIERS -> rules.forEach(rule -> rule.onEncoders(event.getTiers(), atUs));
+            case PATH -> rules.forEach(rule -> rule.onPath(event.getPath(), atUs));
+            case INFERRED -> site.setInferred(event.getInferred(), atUs - event.getWaitedUs());
             case UPLINK ->
                 site.setReading(
                         event.getUplink().hasReadingKbps() ? event.getUplink().getReadingKbps() : Long.MAX_VALUE,

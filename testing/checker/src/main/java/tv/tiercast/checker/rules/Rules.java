@@ -26,6 +26,7 @@ public final class Rules {
                 new PortRule(site),
                 new CutOffRule(site),
                 new FallbackRule(site),
+                new InferenceRule(site),
                 new VoidRule(site),
                 new StorageRule(site),
                 new SampleRule(site),

@@ -1,5 +1,8 @@
 package tv.tiercast.lab.audience;
 
+import com.google.common.collect.TreeBasedTable;
+import com.google.common.collect.Table;
+import tv.tiercast.protocol.forwarder.UplinkPath;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -53,8 +56,9 @@ final class ForwarderWatch implements LinkHandler {
     private final NavigableMap<Long, List<ForwarderCall>> script = new TreeMap<>();
 
     private final Map<Integer, ForwarderCall> readings = new HashMap<>();
-    private final Map<Integer, ForwarderCall> losses = new TreeMap<>();
-    private final Map<Integer, ForwarderCall> tiers = new TreeMap<>();
+    /** The last of each kind for each site, which a restarted forwarder is shown again. */
+    private final Table<ForwarderCall.BodyCase, Integer, ForwarderCall> shown = TreeBasedTable.create();
+
     private volatile @Nullable Link link;
     private volatile boolean beating;
     private int silentBeats;
@@ -95,20 +99,21 @@ final class ForwarderWatch implements LinkHandler {
 
     /** Byte counters see no packets, so they are told what is lost upstream. Any thread may call it. */
     void showLoss(int site, MeasuredLoss loss) {
-        ForwarderCall call =
-                ForwarderCall.newBuilder().setSite(site).setSetLoss(loss).build();
-        loop.execute(() -> {
-            losses.put(site, call);
-            send(List.of(call));
-        });
+        show(ForwarderCall.newBuilder().setSite(site).setSetLoss(loss).build());
+    }
+
+    void showPath(int site, UplinkPath path) {
+        show(ForwarderCall.newBuilder().setSite(site).setSetPath(path).build());
     }
 
     /** The same for what a bridge would find of the tiers. */
     void showTiers(int site, SiteTiers found) {
-        ForwarderCall call =
-                ForwarderCall.newBuilder().setSite(site).setSetTiers(found).build();
+        show(ForwarderCall.newBuilder().setSite(site).setSetTiers(found).build());
+    }
+
+    private void show(ForwarderCall call) {
         loop.execute(() -> {
-            tiers.put(site, call);
+            shown.put(call.getBodyCase(), call.getSite(), call);
             send(List.of(call));
         });
     }
@@ -125,8 +130,7 @@ final class ForwarderWatch implements LinkHandler {
         }
         link = opened;
         onSignOfLife();
-        List<ForwarderCall> calls = new ArrayList<>(losses.values());
-        calls.addAll(tiers.values());
+        List<ForwarderCall> calls = new ArrayList<>(shown.values());
         for (SimSite site : sites.values()) {
             calls.add(readings.get(site.number));
             calls.add(ForwarderCall.newBuilder()
@@ -207,6 +211,8 @@ final class ForwarderWatch implements LinkHandler {
             site.onDelivery(event.getDelivery());
         } else if (site != null && event.hasCounters()) {
             site.record(site.event().setCounters(event.getCounters()));
+        } else if (site != null && event.hasInferred()) {
+            site.record(site.event().setInferred(event.getInferred()));
         }
         inbox.continueWith(() -> hear(events));
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.audience;
 
+import tv.tiercast.protocol.forwarder.UplinkPath;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ final class SimSite {
     private final DeliveryTable.Observer observer = this::onHolding;
     private long lastIssuedUs = ViewerProfile.FIRST_TICKET.getIssuedUs();
     private boolean followsOverload;
+    private boolean hidesLoss;
     private long lastExpiryS = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond();
 
     SimSite(AudienceLane lane, int number, SiteKey key, AgentPort port, ForwarderWatch watch) {
@@ -120,6 +122,7 @@ final class SimSite {
         uplink.apply(step, dueUs);
         followOverload();
         recordUplink(dueUs);
+        showPath();
     }
 
     DatagramKey keyFor(ByteString claims) {
@@ -138,7 +141,21 @@ final class SimSite {
 
     void lose(FeedLosses losses) {
         feedLosses = losses;
+        hidesLoss = true;
         showLoss();
+        showPath();
+    }
+
+    /** From this, byte counters infer a reading as a bridge would from its packets. */
+    private void showPath() {
+        if (hidesLoss) {
+            UplinkPath path = UplinkPath.newBuilder()
+                    .setKbps(uplink.capacityKbps())
+                    .setFeedLoss(feedLosses.asMeasured(0))
+                    .build();
+            record(event().setPath(path));
+            watch.showPath(number, path);
+        }
     }
 
     /** A real forwarder would count what an overfull uplink drops, even before its site has heard of the cut. */

@@ -41,6 +41,8 @@ final class SiteScript implements AudienceScript.Stage<SimViewer> {
                 for (double atS : List.of(event.atS(), event.untilS())) {
                     at(atS, () -> site.encode(EncoderFaults.at(events, lane.population.lineup(), site.number, atS)));
                 }
+            } else if (action instanceof Action.Budget budget && budget.by() == Action.Budget.By.NOBODY) {
+                site.lose(FeedLosses.NONE);
             } else if (action instanceof Action.UpstreamLoss) {
                 site.lose(FeedLosses.NONE); // a real forwarder measures from its start
                 at(event.atS(), () -> site.lose(FeedLosses.at(events, site.number, event.atS())));

@@ -20,6 +20,7 @@ final class TrueUplink {
     private OptionalLong declaredKbps = OptionalLong.empty();
     private OptionalLong plannedKbps = OptionalLong.empty();
     private OptionalLong readingKbps = OptionalLong.empty();
+    private OptionalLong unreadKbps = OptionalLong.empty();
     private long overloadedUntilUs = Long.MIN_VALUE;
 
     private static final class Overload {
@@ -39,7 +40,7 @@ final class TrueUplink {
 
     long capacityKbps() {
         long kbps = Math.min(declaredKbps.orElse(plannedKbps.orElse(baseKbps)), plannedKbps.orElse(Long.MAX_VALUE));
-        return Math.min(kbps, readingKbps.orElse(Long.MAX_VALUE));
+        return Math.min(Math.min(kbps, unreadKbps.orElse(Long.MAX_VALUE)), readingKbps.orElse(Long.MAX_VALUE));
     }
 
     OptionalLong readingKbps() {
@@ -51,6 +52,8 @@ final class TrueUplink {
             readingKbps = step.kbps();
         } else if (step.by() == Action.Budget.By.PLAN) {
             plannedKbps = step.kbps();
+        } else if (step.by() == Action.Budget.By.NOBODY) {
+            unreadKbps = step.kbps();
         } else {
             declaredKbps = step.kbps();
         }

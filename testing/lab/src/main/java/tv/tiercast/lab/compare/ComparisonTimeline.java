@@ -1,5 +1,6 @@
 package tv.tiercast.lab.compare;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -81,7 +82,8 @@ public final class ComparisonTimeline {
         long[] declared = kbpsBy(Action.Budget.By.OPERATOR, site, population.uplinkKbps(site));
         long[] link = kbpsBy(Action.Budget.By.LINK, site, Long.MAX_VALUE);
         long[] planned = kbpsBy(Action.Budget.By.PLAN, site, Long.MAX_VALUE);
-        Arrays.setAll(declared, tick -> Math.min(Math.min(declared[tick], planned[tick]), link[tick]));
+        long[] unread = kbpsBy(Action.Budget.By.NOBODY, site, Long.MAX_VALUE);
+        Arrays.setAll(declared, tick -> Longs.min(declared[tick], planned[tick], link[tick], unread[tick]));
         return declared;
     }
 

@@ -35,7 +35,9 @@ public sealed interface Action {
             OPERATOR,
             LINK,
             /** The operator announces it when the run begins. */
-            PLAN
+            PLAN,
+            /** Only the loss of packets shows it. */
+            NOBODY
         }
 
         @Override

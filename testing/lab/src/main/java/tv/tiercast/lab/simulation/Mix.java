@@ -33,5 +33,7 @@ public enum Mix {
     /** Encoders stop and start again, or send more than their tiers declare. */
     TIERS,
     /** Channels get least priorities and reserved tiers, in regions and for a time, under budgets that often bind. */
-    CHANNELS
+    CHANNELS,
+    /** Uplinks shrink with no reading, and feeds lose packets, so that forwarders must infer what gets through. */
+    CONGESTION
 }

@@ -30,10 +30,12 @@ final class MixAims {
                     case TIERS -> Set.of(Check.UNAVAILABLE_TIER, Check.ENCODERS, Check.CHARGED_LOAD);
                     case CHANNELS -> Set.of(Check.FAVOURED_CHANNELS, Check.OWED_RESERVE, Check.PARKING_WITHOUT_A_CUT);
                     case PACKAGES -> Set.of(Check.ENTITLEMENT, Check.STOP);
+                    case CONGESTION -> Set.of(Check.INFERRED_READING, Check.LOWERING_BY_CUT);
                     case STEADY -> Set.of(Check.STEADY_STATE);
                 });
         if (mix == Mix.DEFAULT) {
             aims.remove(Check.SAMPLED_LEDGER); // the simulation sees the receipts themselves
+            aims.remove(Check.INFERRED_READING);
             aims.removeAll(OF_FAULTS_IN_A_CUT);
             Stream.of(Mix.PACKAGES, Mix.UNHEARD, Mix.STEADY, Mix.TIERS, Mix.LINES, Mix.CHANNELS)
                     .forEach(other -> aims.removeAll(of(other)));

@@ -135,6 +135,7 @@ public final class Plotter {
             case LONG -> Traps.addTakeoversOverSleepers(script, LONG_RUN_S);
             case FALLBACK -> FallbackTraps.addSome(script);
             case TIERS -> Traps.addEncoderFaults(script);
+            case CONGESTION -> Traps.addUnreadCuts(script);
             case CHANNELS -> twists.addAll(ChannelTwists.draw(script));
             case PLANNED -> Traps.addPlannedCuts(script);
             case RENEWALS -> Traps.addRenewals(script);
@@ -256,6 +257,7 @@ public final class Plotter {
             case LONG -> LONG_RUN_S;
             case STALLS -> STALLS_RUN_S;
             case PLANNED -> 2 * DURATION_S;
+            case CONGESTION -> 3 * DURATION_S;
             case SLOW -> SLOW_RUN_S;
             case STEADY -> STEADY_RUN_S;
             default -> DURATION_S + (longOutage ? LONG_OUTAGE_S + 5 : 0);

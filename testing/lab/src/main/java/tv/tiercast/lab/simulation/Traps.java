@@ -124,6 +124,35 @@ final class Traps {
         }
     }
 
+    /** A node often fails just as the forwarder gives its reading, which is 1.3 s after the cut, or as it probes. */
+    static void addUnreadCuts(Script script) {
+        for (int left = script.random.nextInt(1, 4); left > 0; left--) {
+            double atS = script.moment();
+            script.add(
+                    atS,
+                    "budget, by: nobody, sites: " + script.someSites() + ", to_share_of_need: "
+                            + script.one(0.05, 0.3, 0.6, 0.9) + ", for_s: " + script.one(1, 2, 6, 35));
+            if (script.random.nextBoolean()) {
+                int site = script.site();
+                script.add(
+                        atS + script.one(1.3, 1.3, 19.0) + script.spread(0.001, 2),
+                        script.length(),
+                        script.one(
+                                "kill, node: agent-of-site-" + site,
+                                "pause, node: " + script.siteNode(),
+                                "cut_off, sites: " + script.neighbours(site),
+                                "kill, node: forwarder-of-site-" + site + ", disk: "
+                                        + script.one("kept", "old", "empty")));
+            }
+        }
+        if (script.random.nextBoolean()) {
+            script.add(
+                    script.moment(),
+                    "upstream_loss, channel: " + script.one("any", "any", "1") + ", loss_percent: "
+                            + script.one(0.5, 3.0, 30.0) + ", for_s: " + script.one(2, 10, 30));
+        }
+    }
+
     static void addRenewals(Script script) {
         for (int left = script.random.nextInt(1, 5); left > 0; left--) {
             double atS = script.moment();

@@ -1,0 +1,245 @@
+package tv.tiercast.forwarder;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.forwarder.CongestionGauge.Loss;
+import tv.tiercast.forwarder.CongestionGauge.Window;
+import tv.tiercast.forwarder.plane.Arrivals;
+import tv.tiercast.protocol.ts.PacketReader;
+
+/**
+ * Infers what an uplink carries from what it loses, since no monitor can read a congested or leased link. A head-end's loss
+ * looks the same, so each cut is a trial, which is taken back unless it cures the loss. One that does is held, and then raised
+ * in growing steps until it limits nothing. See journal/inferring-a-reading.md.
+ */
+final class CongestionControl {
+    /** As much of a link as a monitor gives TV. */
+    private static final double TV_SHARE = 0.94;
+
+    /** For the queue to empty, once the left groups have stopped. */
+    private static final long SETTLE_US = 300_000;
+
+    /** By the number of probes that have failed. Each failure spoils everybody's picture for a moment. */
+    private static final long[] HOLD_US = {15_000_000, 60_000_000, 300_000_000};
+
+    /** Longer than it takes to notice that a step was too much. */
+    private static final long STEP_US = 5_000_000;
+
+    private static final double[] STEPS = {1.1, 1.2, 1.4, 1.8, 2.6};
+
+    /** Loss that begins this soon after the load has passed what last got through is that probe's failure. */
+    private static final long PROBE_US = 10_000_000;
+
+    /** Longer than the longest hold here and the planner's together. */
+    private static final long FORGOTTEN_US = 900_000_000;
+
+    /** Bursts of loss that end by themselves seem cured. So after this many cuts, the next waits to see if it is needed. */
+    private static final int CUTS_ON_TRUST = 3;
+
+    private static final long PATIENCE_US = 5_000_000;
+
+    /** With fewer, chance could pass for a cure. */
+    private static final int TELLING_LOST_PACKETS = 30 * PacketReader.PACKETS_PER_DATAGRAM;
+
+    /** A reading that the site has yet to fit follows the link when that has changed by this share. */
+    private static final double LEAST_CHANGE = 0.1;
+
+    private static final long NO_LIMIT = Long.MAX_VALUE;
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+    private record Cut(Loss loss, long beforeKbps) {}
+
+    private final CongestionGauge gauge = new CongestionGauge();
+    private final IncurableLoss incurable = new IncurableLoss();
+
+    /** Those that may yet be taken back, the newest first. */
+    private final Deque<Cut> cuts = new ArrayDeque<>(0);
+
+    private long kbps = NO_LIMIT;
+    private boolean onTrial;
+    private long stepsFromUs;
+    private int step;
+
+    private long lastLoadKbps;
+    private long settledUs;
+    private long lastEvidenceUs = LONG_AGO;
+
+    // What is remembered of the link, also once the reading has ended.
+    private long throughKbps = NO_LIMIT;
+    private long fittedThroughUs = LONG_AGO;
+    private long interruptedKbps;
+    private int failedProbes;
+    private int unprovokedCuts;
+
+    private @Nullable Loss awaited;
+    private long awaitedSinceUs;
+
+    OptionalLong kbps() {
+        return kbps == NO_LIMIT ? OptionalLong.empty() : OptionalLong.of(kbps);
+    }
+
+    /** Whether it would notice an overfull uplink. */
+    boolean judges() {
+        return gauge.hasSeveralChannels() || kbps != NO_LIMIT;
+    }
+
+    /** Goes on from an earlier forwarder's reading, as if that had just cured a loss. */
+    void inherit(long earlierKbps, long nowUs) {
+        kbps = earlierKbps;
+        throughKbps = (long) (earlierKbps / TV_SHARE);
+        interruptedKbps = NO_LIMIT;
+        lastEvidenceUs = nowUs;
+        hold(nowUs);
+    }
+
+    /**
+     * Call it every 100 ms.
+     *
+     * @param limitKbps the lowest of the budget and all readings
+     */
+    void onTick(Arrivals arrivals, long loadKbps, long limitKbps, long nowUs) {
+        if (Math.max(loadKbps, lastLoadKbps) > limitKbps) {
+            settledUs = nowUs + arrivals.drainUs() + SETTLE_US;
+        }
+        lastLoadKbps = loadKbps;
+        fittedThroughUs = loadKbps <= throughKbps ? nowUs : fittedThroughUs;
+        gauge.add(arrivals, loadKbps, nowUs);
+        if (loadKbps > kbps) {
+            awaitFit(nowUs);
+        } else if (nowUs < settledUs) {
+            gauge.clear(); // a cut is under way, which explains any loss
+        } else if (onTrial) {
+            judgeTrial(loadKbps, nowUs);
+        } else {
+            watch(loadKbps, nowUs);
+        }
+    }
+
+    /** A site that is cut off fits nothing. The reading stays fresh meanwhile, and ends with the loss. */
+    private void awaitFit(long nowUs) {
+        Loss loss = gauge.find(true);
+        Cut last = cuts.peek();
+        if (loss != null) {
+            if (last == null) {
+                cut(loss, nowUs);
+            } else if (Math.abs(loss.throughKbps() - throughKbps) > LEAST_CHANGE * throughKbps) {
+                kbps = cuts.pop().beforeKbps;
+                cut(loss, nowUs);
+            }
+        } else if (last == null ? gauge.covers(Window.LONG) : hasEnded(last.loss)) {
+            kbps = last == null ? NO_LIMIT : cuts.pop().beforeKbps;
+            hold(nowUs);
+        }
+    }
+
+    private void judgeTrial(long loadKbps, long nowUs) {
+        Loss tried = cuts.element().loss;
+        Window window = tried.window() != Window.LONG && tried.lostPackets() >= TELLING_LOST_PACKETS
+                ? Window.SHORT
+                : Window.LONG;
+        if (loadKbps == 0) {
+            giveUp(tried.share(), nowUs); // a spoiled picture is better than none for anybody
+        } else if (gauge.covers(window)) {
+            double share = gauge.share(window);
+            Loss worse = share > 2 * tried.share() ? gauge.find(true) : null;
+            if (worse != null) {
+                cut(worse, nowUs);
+            } else if (2 * share < tried.share()) {
+                hold(nowUs);
+            } else {
+                giveUp(Math.max(share, tried.share()), nowUs);
+            }
+        }
+    }
+
+    /** Takes back the cut on trial, and those before it that were for no greater loss. */
+    private void giveUp(double share, long nowUs) {
+        do {
+            kbps = cuts.pop().beforeKbps;
+        } while (!cuts.isEmpty() && cuts.element().loss.share() < 2 * share);
+        throughKbps = cuts.isEmpty() ? NO_LIMIT : cuts.element().loss.throughKbps();
+        incurable.onUncured(share, nowUs);
+        hold(nowUs);
+    }
+
+    private void watch(long loadKbps, long nowUs) {
+        boolean probing = loadKbps > throughKbps && nowUs - fittedThroughUs < PROBE_US;
+        Loss loss = gauge.find(probing);
+        if (loss != null && !incurable.explains(loss.share(), nowUs)) {
+            onLoss(loss, probing, nowUs);
+        } else if (awaited != null) {
+            awaitEnd(awaited, nowUs);
+        } else if (kbps != NO_LIMIT) {
+            raiseIfDue(nowUs);
+        } else if (nowUs - lastEvidenceUs > FORGOTTEN_US) {
+            cuts.clear();
+            throughKbps = NO_LIMIT;
+            interruptedKbps = 0;
+            failedProbes = 0;
+            unprovokedCuts = 0;
+        }
+    }
+
+    private void onLoss(Loss loss, boolean probing, long nowUs) {
+        lastEvidenceUs = nowUs;
+        if (probing) {
+            failedProbes++;
+            unprovokedCuts = 0;
+        } else if (unprovokedCuts >= CUTS_ON_TRUST) {
+            awaitedSinceUs = awaited == null ? nowUs : awaitedSinceUs;
+            awaited = loss;
+            if (nowUs - awaitedSinceUs < PATIENCE_US) {
+                return;
+            }
+            unprovokedCuts = 0;
+        } else {
+            unprovokedCuts++;
+        }
+        cut(loss, nowUs);
+    }
+
+    /** If this loss ends with no cut, so may those have that seemed cured. */
+    private void awaitEnd(Loss loss, long nowUs) {
+        if (hasEnded(loss) || nowUs - awaitedSinceUs > 2 * PATIENCE_US) {
+            awaited = null;
+            cuts.clear();
+            kbps = NO_LIMIT;
+            throughKbps = NO_LIMIT;
+        }
+    }
+
+    private boolean hasEnded(Loss loss) {
+        Window window = loss.window() == Window.LONG ? Window.LONG : Window.EXPECTED;
+        return gauge.covers(window) && 2 * gauge.share(window) < loss.share();
+    }
+
+    private void cut(Loss loss, long nowUs) {
+        if (cuts.size() > CUTS_ON_TRUST) {
+            cuts.removeLast();
+        }
+        cuts.push(new Cut(loss, kbps));
+        throughKbps = loss.throughKbps();
+        kbps = (long) (TV_SHARE * throughKbps);
+        interruptedKbps = Math.max(interruptedKbps, loss.loadKbps());
+        lastEvidenceUs = nowUs;
+        onTrial = true;
+        awaited = null;
+    }
+
+    private void hold(long nowUs) {
+        onTrial = false;
+        step = 0;
+        stepsFromUs = nowUs + HOLD_US[Math.min(failedProbes, HOLD_US.length - 1)];
+    }
+
+    /** It does not wait for the load to follow, since the planner holds each rise back by the same time. */
+    private void raiseIfDue(long nowUs) {
+        if (nowUs >= stepsFromUs + step * STEP_US) {
+            long nextKbps = step < STEPS.length ? (long) (kbps * STEPS[step++]) : NO_LIMIT;
+            kbps = nextKbps >= interruptedKbps ? NO_LIMIT : nextKbps;
+            cuts.clear();
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package tv.tiercast.forwarder;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.forwarder.plane.Arrivals;
+import tv.tiercast.protocol.ts.PacketReader;
+
+/** Tells from the last few seconds of arrivals whether several channels keep losing packets together, and what gets through. */
+final class CongestionGauge {
+    /** Each part must show loss, so that one gap, as in a ring's protection, counts for nothing. */
+    enum Window {
+        /** For a load that has just passed what the link is known to carry. */
+        EXPECTED(4, 2),
+        SHORT(4, 4),
+        /** For a few lost packets, and for a queue that overflows only at key frames. */
+        LONG(3, 15);
+
+        final int parts;
+        final int partTicks;
+
+        Window(int parts, int partTicks) {
+            this.parts = parts;
+            this.partTicks = partTicks;
+        }
+
+        int ticks() {
+            return parts * partTicks;
+        }
+    }
+
+    /**
+     * @param share of the packets, without those of the channel that lost most
+     * @param throughKbps what the link has carried of the site's groups
+     */
+    record Loss(Window window, double share, long lostPackets, long loadKbps, long throughKbps) {}
+
+    /** This much already spoils two pictures in five. */
+    private static final double LEAST_SHARE = 0.001;
+
+    private static final int LEAST_LOST_PACKETS = 8 * PacketReader.PACKETS_PER_DATAGRAM;
+
+    /** A link that honours drop precedences loses only the lowest priority's groups. */
+    private static final int ONE_CHANNEL_IN = 10;
+
+    /** After a longer wait for a tick, the counts are of some earlier time. */
+    private static final long LONGEST_TICK_US = 400_000;
+
+    private record Tick(Arrivals arrivals, long loadKbps, boolean lossy) {}
+
+    private record Sum(int channels, int lossyChannels, long sent, long lost) {
+        double share() {
+            return (double) lost / Math.max(1, sent);
+        }
+    }
+
+    /** The newest last. */
+    private final List<Tick> ticks = new ArrayList<>(0);
+
+    private long tickedUs;
+
+    void add(Arrivals arrivals, long loadKbps, long nowUs) {
+        if (nowUs - tickedUs > LONGEST_TICK_US) {
+            ticks.clear();
+        } else {
+            ticks.add(new Tick(arrivals, loadKbps, arrivals.groups().stream().anyMatch(group -> group.lost() > 0)));
+        }
+        if (ticks.size() > Window.LONG.ticks()) {
+            ticks.remove(0);
+        }
+        tickedUs = nowUs;
+    }
+
+    void clear() {
+        ticks.clear();
+    }
+
+    boolean covers(Window window) {
+        return ticks.size() >= window.ticks();
+    }
+
+    /** Whether the site carries enough channels to tell its uplink's loss from a feed's. */
+    boolean hasSeveralChannels() {
+        List<Arrivals.Count> groups = ticks.isEmpty() ? List.of() : newest().groups();
+        return groups.stream().anyMatch(group -> group.channel() != groups.get(0).channel());
+    }
+
+    /** As {@link Loss#share}, of a window that is covered. */
+    double share(Window window) {
+        return sum(last(window.ticks())).share();
+    }
+
+    /** @param expected the link is likely to overflow, so a moment's loss is proof, even at a site with one channel */
+    @Nullable
+    Loss find(boolean expected) {
+        for (Window window : Window.values()) {
+            Loss loss = covers(window) && (expected || window != Window.EXPECTED) ? find(window, expected) : null;
+            if (loss != null) {
+                return loss;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Loss find(Window window, boolean expected) {
+        List<Tick> span = last(window.ticks());
+        for (int from = span.size() - window.partTicks; from >= 0; from -= window.partTicks) {
+            List<Tick> part = span.subList(from, from + window.partTicks);
+            if (part.stream().noneMatch(Tick::lossy) || sum(part).share() < LEAST_SHARE) {
+                return null;
+            }
+        }
+        Sum whole = sum(span);
+        int leastChannels = expected && whole.channels == 1 ? 1 : Math.max(2, whole.channels / ONE_CHANNEL_IN);
+        // The loss may have begun anywhere in the first part, so that is not measured.
+        Arrivals before = span.get(window.partTicks - 1).arrivals;
+        long elapsedUs = newest().countedUs() - before.countedUs();
+        if (whole.lossyChannels < leastChannels || whole.lost < LEAST_LOST_PACKETS || elapsedUs <= 0) {
+            return null;
+        }
+        List<Tick> measured = span.subList(window.partTicks, span.size());
+        double share = sum(measured).share();
+        long loadKbps = measured.stream().mapToLong(Tick::loadKbps).max().orElseThrow();
+        // The bytes include other senders', and bare MPEG-TS undercounts heavy loss. So each figure can only be too high.
+        long arrivedKbps = (newest().totalBytes() - before.totalBytes()) * 8_000 / elapsedUs;
+        return new Loss(window, share, whole.lost, loadKbps, Math.min(arrivedKbps, (long) (loadKbps * (1 - share))));
+    }
+
+    private Arrivals newest() {
+        return ticks.get(ticks.size() - 1).arrivals;
+    }
+
+    private List<Tick> last(int count) {
+        return ticks.subList(ticks.size() - count, ticks.size());
+    }
+
+    /** Of several channels, the one that lost most is left out, since its feed may be bad. */
+    private static Sum sum(List<Tick> span) {
+        Int2LongOpenHashMap sent = new Int2LongOpenHashMap();
+        Int2LongOpenHashMap lost = new Int2LongOpenHashMap();
+        for (Tick tick : span) {
+            for (Arrivals.Count group : tick.arrivals.groups()) {
+                sent.addTo(group.channel(), group.sent());
+                if (group.lost() > 0) {
+                    lost.addTo(group.channel(), group.lost());
+                }
+            }
+        }
+        int channels = sent.size();
+        int lossyChannels = lost.size();
+        if (channels > 1 && lossyChannels > 0) {
+            int worst = Collections.max(lost.int2LongEntrySet(), Comparator.comparingLong(Int2LongMap.Entry::getLongValue))
+                    .getIntKey();
+            sent.remove(worst);
+            lost.remove(worst);
+        }
+        return new Sum(
+                channels,
+                lossyChannels,
+                sent.values().longStream().sum(),
+                lost.values().longStream().sum());
+    }
+}
