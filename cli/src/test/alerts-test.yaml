@@ -100,7 +100,13 @@ tests:
       - {series: 'tiercast_shards_unserved{instance="c0"}', values: 0x4}
       - {series: 'tiercast_alarm{instance="c0",alarm="tier_dead",severity="critical"}', values: 1x4}
       - {series: 'tiercast_alarm{instance="c0",alarm="site_refusing",severity="warning"}', values: 1x4}
+      - {series: 'tiercast_alarm{instance="c0",alarm="pictures_damaged",severity="critical"}', values: 1x4}
     alert_rule_test:
+      - eval_time: 3m
+        alertname: TiercastPicturesDamaged
+        exp_alerts:
+          - exp_labels: {severity: critical, alarm: pictures_damaged}
+            exp_annotations: {summary: "Pictures keep losing packets on their way to the sites", runbook: "docs/on-call.md#pictures_damaged", runbook_url: "", sites: "", cause: ""}
       - eval_time: 3m
         alertname: TiercastGroupSilent
         exp_alerts:

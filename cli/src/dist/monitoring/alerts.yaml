@@ -97,6 +97,16 @@ groups:
           sites: '{{ range $i, $site := printf "tiercast:site_alarm:held{alarm=%q,severity=%q}" $labels.alarm $labels.severity | query | sortByLabel "site" }}{{ if $i }}, {{ end }}{{ $site.Labels.site }} ({{ $site.Labels.name }}){{ end }}'
           cause: '{{ with printf "tiercast_alarm_detail{alarm=%q,severity=%q}" $labels.alarm $labels.severity | query }}{{ first . | label "detail" }}{{ end }}'
 
+      - alert: TiercastPicturesDamaged
+        expr: tiercast:alarm:held{alarm="pictures_damaged"}
+        for: 15s
+        annotations:
+          summary: Pictures keep losing packets on their way to the sites
+          runbook: "docs/on-call.md#{{ $labels.alarm }}"
+          runbook_url: '{{ with query "tiercast:runbook_host" }}https://{{ first . | label "instance" }}/runbook#{{ $labels.alarm }}{{ end }}'
+          sites: '{{ range $i, $site := printf "tiercast:site_alarm:held{alarm=%q,severity=%q}" $labels.alarm $labels.severity | query | sortByLabel "site" }}{{ if $i }}, {{ end }}{{ $site.Labels.site }} ({{ $site.Labels.name }}){{ end }}'
+          cause: '{{ with printf "tiercast_alarm_detail{alarm=%q,severity=%q}" $labels.alarm $labels.severity | query }}{{ first . | label "detail" }}{{ end }}'
+
       # A controller that is cut off hears nobody, so only those that reach the most shards are believed.
       - alert: TiercastLostRedundancy
         expr: >-
@@ -148,7 +158,7 @@ groups:
       - alert: TiercastAlarm
         expr: >-
           tiercast:alarm:held{severity!="advice",
-          alarm!~"no_quorum|budget_pending|forwarder_down|site_cut_off|viewers_parked|tier_dead|channel_dead|uplink_silent|lost_redundancy|load|clock|planner"}
+          alarm!~"no_quorum|budget_pending|forwarder_down|site_cut_off|viewers_parked|tier_dead|channel_dead|uplink_silent|pictures_damaged|lost_redundancy|load|clock|planner"}
         for: 1m
         annotations:
           summary: "tiercast status shows the alarm {{ $labels.alarm }}"

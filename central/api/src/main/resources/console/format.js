@@ -8,6 +8,7 @@ export const CONDITIONS = {
   cut_off: ['Cut off', '--down'],
   parking: ['Viewers parked', '--parking'],
   dark: ['Viewers dark', '--down'],
+  damaged: ['Pictures damaged', '--down'],
   short: ['Short of budget', '--short'],
   refusing: ['Refusing viewers', '--short'],
   recovering: ['Recovering', '--accent'],

@@ -21,12 +21,14 @@ export const reportPage = (caller, given) =>
 
 function draw({total, harms, sites, upgrades}, chosen) {
   const name = site => link(address('timeline', {...chosen, sites: String(site.totals.site)}), siteName({...site, ...site.totals}));
-  const harmed = sites.filter(({totals}) => lostS(totals) + totals.lowered_s + totals.refused + totals.cut_off_s > 0);
+  const harmed = sites.filter(({totals, damaged_s}) => lostS(totals) + damaged_s + totals.lowered_s + totals.refused + totals.cut_off_s > 0);
+  const damagedS = sites.reduce((sum, site) => sum + site.damaged_s, 0);
   const wantedS = total.viewer_s + total.shut_out_s;
   return [
     el('div', {class: 'tiles'},
       tile('Watched', lasting(total.viewer_s) || 'Nothing', `by all viewers at ${count(sites.length)} ${sites.length === 1 ? 'site' : 'sites'}`),
       tile('No picture', lasting(lostS(total)) || 'None', `${share(lostS(total), wantedS)}: parked, dark or shut out`, lostS(total) ? 'parking' : ''),
+      tile('Damaged', lasting(damagedS) || 'None', `${share(damagedS, wantedS)}: packets lost before the site`, damagedS ? 'dark' : ''),
       tile('Lowered', lasting(total.lowered_s) || 'None', `${share(total.lowered_s, wantedS)}: below goal for lack of uplink`, total.lowered_s ? 'short' : ''),
       tile('Refused', count(total.refused), `${share(total.refused, total.refused + total.admitted)} of requests`, total.refused ? 'short' : '')),
     card('Why, and whom', harms.length === 0 ? muted('Nobody is known to have lost picture or quality.') : causes(harms),
@@ -35,9 +37,9 @@ function draw({total, harms, sites, upgrades}, chosen) {
       ['Site', '>Uplink', '>Peak TV need', '>Add', '>No picture', '>Lowered'], upgrades, site => [
         name(site), rate(site.uplink_kbps), rate(site.totals.peak_need_kbps), el('b', {}, `${count(site.upgrade_kbps / 1000)} Mbit/s`),
         lasting(site.totals.uplink_lost_s), lasting(site.totals.uplink_lowered_s)]),
-    siteCard('Worst sites', 'None.', ['Site', 'Region', '>No picture', '', '>Lowered', '>Refused', '>Site short', '>Site cut off'], harmed, site => [
-      name(site), site.region, lasting(lostS(site.totals)), meter(lostS(site.totals), lostS(harmed[0].totals), 'parking'),
-      lasting(site.totals.lowered_s), count(site.totals.refused), lasting(site.totals.short_s), lasting(site.totals.cut_off_s)]),
+    siteCard('Worst sites', 'None.', ['Site', 'Region', '>No picture', '', '>Lowered', '>Refused', '>Site short', '>Site cut off', '>Damaged'], harmed, site => [
+      name(site), site.region, lasting(lostS(site.totals)), meter(lostS(site.totals), Math.max(...harmed.map(({totals}) => lostS(totals))), 'parking'),
+      lasting(site.totals.lowered_s), count(site.totals.refused), lasting(site.totals.short_s), lasting(site.totals.cut_off_s), lasting(site.damaged_s)]),
   ];
 }
 

@@ -44,12 +44,14 @@ public final class ReportCommand extends HistoryCommand {
 
     private void print(HistoryReport report, Screen screen) {
         SiteMinute total = report.getTotal();
+        long damagedS = report.getSitesList().stream().mapToLong(SiteAccount::getDamagedS).sum();
         long wantedS = total.getViewerS() + total.getShutOutS();
         screen.line(Screen.count(report.getSitesCount()) + (report.getSitesCount() == 1 ? " site, " : " sites, ")
                         + period(report.getFromMs(), report.getToMs())
                         + ". Viewers' times are added up, without what their own lines cost them.")
                 .line("Watched     " + lasting(total.getViewerS()))
                 .line("No picture  " + share(lostS(total), wantedS, lasting(lostS(total))))
+                .line("Damaged     " + share(damagedS, wantedS, lasting(damagedS) + " with packets lost before the site"))
                 .line("Lowered     "
                         + share(
                                 total.getLoweredS(),
@@ -64,11 +66,11 @@ public final class ReportCommand extends HistoryCommand {
             printCauses(report.getHarmsList(), screen);
         }
         List<SiteAccount> harmed = report.getSitesList().stream()
-                .filter(site -> isHarmed(site.getTotals()))
+                .filter(site -> isHarmed(site.getTotals()) || site.getDamagedS() > 0)
                 .toList();
         list(
                 "Worst sites",
-                "SITE|REGION|>NO PICTURE|>LOWERED|>REFUSED|>SITE SHORT|>SITE CUT OFF",
+                "SITE|REGION|>NO PICTURE|>LOWERED|>REFUSED|>SITE SHORT|>SITE CUT OFF|>DAMAGED",
                 harmed,
                 screen,
                 site -> List.of(
@@ -78,7 +80,8 @@ public final class ReportCommand extends HistoryCommand {
                         lasting(site.getTotals().getLoweredS()),
                         Screen.count(site.getTotals().getRefused()),
                         lasting(site.getTotals().getShortS()),
-                        lasting(site.getTotals().getCutOffS())));
+                        lasting(site.getTotals().getCutOffS()),
+ lasting(site.getDamagedS())));
         list(
                 "Uplinks to upgrade, in Mbit/s, with what they cost outside cuts",
                 "SITE|>UPLINK|>PEAK TV NEED|>ADD|>NO PICTURE|>LOWERED",
@@ -91,7 +94,9 @@ public final class ReportCommand extends HistoryCommand {
                         Screen.count(site.getUpgradeKbps() / 1000),
                         lasting(site.getTotals().getUplinkLostS()),
                         lasting(site.getTotals().getUplinkLoweredS())));
-        if (report.getUpgradesCount() == 0 && report.getSitesCount() > 0) {
+        if (damagedS > 0) {
+            screen.gap().line("Where pictures were damaged, an uplink carried less than it is configured to, or a feed was bad.");
+        } else if (report.getUpgradesCount() == 0 && report.getSitesCount() > 0) {
             screen.gap().line("Every uplink, as it is configured now, has room for its site's peak need.");
         }
     }

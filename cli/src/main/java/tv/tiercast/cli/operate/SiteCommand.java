@@ -1,5 +1,6 @@
 package tv.tiercast.cli.operate;
 
+import tv.tiercast.core.ledger.MonitorReadings;
 import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -127,7 +128,7 @@ public final class SiteCommand extends ClientCommand {
             }
         }
         if (budget.hasLinkKbps()) {
-            screen.line("           " + Screen.mbps(budget.getLinkKbps()) + " from the site's link reading");
+            screen.line("           " + Screen.mbps(budget.getLinkKbps()) + (budget.getLinkMonitor().equals(MonitorReadings.INFERRED) ? " from what got through when its uplink lost packets" : " from the site's link reading"));
         }
     }
 

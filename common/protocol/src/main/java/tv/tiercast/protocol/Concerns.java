@@ -12,6 +12,7 @@ public final class Concerns {
     public static final String NO_PORT = "no_port";
     public static final String NO_STANDBY = "no_standby";
     public static final String OVER_RATE = "over_rate";
+    public static final String PICTURES_DAMAGED = "pictures_damaged";
     public static final String TIER_DEAD = "tier_dead";
     public static final String UPLINK_CONGESTED = "uplink_congested";
     public static final String UPLINK_SILENT = "uplink_silent";

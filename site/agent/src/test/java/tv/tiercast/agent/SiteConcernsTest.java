@@ -40,6 +40,29 @@ class SiteConcernsTest {
     }
 
     @Test
+    void lastingDamagePagesAndABriefOneIsOnlyCounted() {
+        gather(7, 7, 1);
+        rig.setLoss(7, 300_000);
+        rig.run(3_000);
+        rig.setLoss(0, 0);
+        rig.run(3_000);
+        assertThat(concerns("pictures_damaged")).isEmpty();
+
+        rig.setLoss(7, 300_000);
+        rig.run(10_000);
+        assertThat(concerns("pictures_damaged")).singleElement().satisfies(concern -> {
+            assertThat(concern.getCritical()).isTrue();
+            assertThat(concern.getDetail()).contains("2 of its viewers");
+        });
+
+        rig.setLoss(0, 0);
+        rig.run(12_000);
+        assertThat(concerns("pictures_damaged")).isEmpty();
+        assertThat(rig.controllers.vitals.get(0).getDamage().getViewerMsList().stream().reduce(0L, Long::sum))
+                .isBetween(25_000L, 27_000L);
+    }
+
+    @Test
     void lossOnOneChannelIsItsFeeds() {
         gather(7, 1);
         rig.setLoss(7, 2_000);

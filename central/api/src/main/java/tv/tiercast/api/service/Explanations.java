@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.protocol.vitals.ViewerDamage;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -100,6 +101,17 @@ final class Explanations {
                     default -> "its port is not on the site's bridge, or does not take its group.";
                 }
                 + " See the alarm " + cause.alarm() + ".";
+    }
+
+    static String damage(ViewerDamage damage) {
+        if (damage.getSeconds() == 0) {
+            return "";
+        }
+        return (damage.getAgoS() < 2
+                        ? " Its picture is damaged, and has been for " + damage.getSeconds() + " s in all"
+                        : " Its picture was damaged for " + damage.getSeconds() + " s in all, last " + damage.getAgoS()
+                                + " s ago")
+                + ": packets were lost before they reached its site, which its score leaves out.";
     }
 
     static String override(@Nullable Priority ruling) {

@@ -1,5 +1,7 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.protocol.Concerns;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -171,6 +173,9 @@ public final class FleetQueries {
         if (state.getDark() > 0) {
             return Condition.DARK;
         }
+        if (concerns(state).anyMatch(concern -> concern.getName().equals(Concerns.PICTURES_DAMAGED))) {
+            return Condition.DAMAGED;
+        }
         if (SiteAlarm.isShort(state)) {
             return Condition.SHORT;
         }
@@ -181,10 +186,10 @@ public final class FleetQueries {
     }
 
     private static int refused(SiteState state) {
-        return state.getRefused()
-                + state.getVitalsList().stream()
-                        .flatMap(node -> node.getConcernsList().stream())
-                        .mapToInt(Concern::getRefused)
-                        .sum();
+        return state.getRefused() + concerns(state).mapToInt(Concern::getRefused).sum();
+    }
+
+    private static Stream<Concern> concerns(SiteState state) {
+        return state.getVitalsList().stream().flatMap(node -> node.getConcernsList().stream());
     }
 }

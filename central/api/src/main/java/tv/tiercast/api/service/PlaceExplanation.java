@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.core.ledger.MonitorReadings;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -191,6 +192,9 @@ record PlaceExplanation(
                                 : "")
                         + (overdue ? ", which its poller has stopped renewing, so the link may be well by now" : "");
             }
+        }
+        if (MonitorReadings.isInferred(budget)) {
+            return ", which is what got through when its uplink lost packets";
         }
         return budget.hasLinkKbps() && budget.getLinkKbps() == ledger.budgetKbps() ? ", set by its link monitor" : "";
     }

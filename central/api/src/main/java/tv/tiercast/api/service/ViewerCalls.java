@@ -86,7 +86,8 @@ public final class ViewerCalls {
         Priority ruling =
                 SettingsEdits.overridesOf(backend.settings(), site.getSite()).get(request.getViewer());
         viewer.setStopped(ruling == PriorityOverrides.STOPPED);
-        String context = Explanations.override(ruling) + Explanations.caveat(site);
+        viewer.setDamagedS(trace.getDamage().getSeconds());
+        String context = Explanations.damage(trace.getDamage()) + Explanations.override(ruling) + Explanations.caveat(site);
         Optional<Change> storedMove = copy.getLedger().getUnconfirmedList().stream()
                 .filter(move -> move.getViewer() == request.getViewer())
                 .findFirst();

@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.history.row.HarmMinute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -43,6 +44,19 @@ class SiteAccountsTest {
                 .extracting(site -> site.getTotals().getSite(), SiteAccount::getUpgradeKbps)
                 .containsExactly(tuple(1, 20_000L), tuple(0, 143_000L));
         assertThat(report.getTotal().getParkedS()).isEqualTo(510);
+    }
+
+    @Test
+    void damagedTimeRanksItsSiteAndIsListedOnceForAll() {
+        HarmMinute.Builder damage = HarmMinute.newBuilder().setHarm(HarmMinute.Harm.DAMAGED);
+        HistoryReport.Builder damaged = SiteAccounts.report(
+                List.of(needing(0, 1).setParkedS(20).build(), needing(1, 1).build()),
+                List.of(damage.setSite(0).setAmount(5).build(), damage.setSite(1).setAmount(60).build()),
+                new SiteIndex(NetworkConfig.getDefaultInstance()),
+                Map.of());
+
+        assertThat(damaged.getSitesList()).extracting(SiteAccount::getDamagedS).containsExactly(60L, 5L);
+        assertThat(damaged.getHarmsList()).containsExactly(damage.clearSite().setAmount(65).build());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.operator;
 
+import tv.tiercast.protocol.vitals.ViewerDamage;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -90,6 +91,11 @@ public interface SiteView {
 
     /** They count only while {@code isFresh(ledger().owner().getClockId(), siteNowMs())}. */
     Measurements measurements();
+
+    /** As its owner last answered a query. */
+    default List<ViewerDamage> damaged() {
+        return List.of();
+    }
 
     /** This replica's estimate of the agent's clock. */
     long siteNowMs();

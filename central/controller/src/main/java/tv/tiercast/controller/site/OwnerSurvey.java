@@ -1,5 +1,7 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.protocol.vitals.ViewerDamage;
+import java.util.List;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import tv.tiercast.core.ledger.Ledger;
@@ -46,6 +48,7 @@ final class OwnerSurvey {
 
     private long statesAgainMs = LONG_AGO;
     private Measurements measurements = new Measurements();
+    private List<ViewerDamage> damaged = List.of();
     private long forgetMs = Long.MAX_VALUE;
 
     OwnerSurvey(SiteLog log, SiteHost host, Consumer<ToSite.Builder> toOwner) {
@@ -94,9 +97,14 @@ final class OwnerSurvey {
         return measurements;
     }
 
+    List<ViewerDamage> damaged() {
+        return damaged;
+    }
+
     void tick() {
         if (host.nowMs() >= forgetMs) {
             measurements = new Measurements();
+            damaged = List.of();
             forgetMs = Long.MAX_VALUE;
         }
     }
@@ -116,6 +124,7 @@ final class OwnerSurvey {
         statesId = 0;
         statesAgainMs = host.nowMs() + servesForMs();
         measurements = new Measurements();
+        damaged = states.getDamagedList();
         forgetMs = host.nowMs() + KEPT_MS;
         measurements.accept(
                 message.getClockId(),

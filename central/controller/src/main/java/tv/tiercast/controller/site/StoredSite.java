@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.protocol.vitals.ViewerDamage;
 import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.List;
@@ -253,6 +254,11 @@ public final class StoredSite implements SiteView {
     @Override
     public Measurements measurements() {
         return survey.measurements();
+    }
+
+    @Override
+    public List<ViewerDamage> damaged() {
+        return survey.damaged();
     }
 
     @Override

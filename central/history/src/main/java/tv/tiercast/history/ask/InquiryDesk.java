@@ -38,6 +38,9 @@ import tv.tiercast.history.store.TableFiles;
 
 /** Answers an inquiry from this controller's files. Only numbers from the inquiry enter the SQL. */
 public final class InquiryDesk {
+    /** A site's totals have no column for damage, so those rows keep their sites. */
+    private static final String HARM_KEYS = "harm, cause, priority, if(harm = 'damaged', site, NULL) AS site";
+
     private static final int MEMORY_MIB = 256;
     private static final long FILES_WITHIN_S = 10;
     private static final Duration CONVERTED_WITHIN = Duration.ofSeconds(4);
@@ -136,7 +139,7 @@ public final class InquiryDesk {
                     answer.addAllSites(sums(HistoryTable.SITES, SiteMinute.getDefaultInstance(), "site", "true"));
                 case HARMS ->
                     answer.addAllHarms(
-                            sums(HistoryTable.HARMS, HarmMinute.getDefaultInstance(), "harm, cause, priority", "true"));
+                            sums(HistoryTable.HARMS, HarmMinute.getDefaultInstance(), HARM_KEYS, "true"));
                 case TIMELINE -> answer.addAllSteps(timeline());
                 case LOWEST_BUDGETS -> answer.addAllSeries(lowestBudgets());
                 case CHANNEL_VIEWERS ->
@@ -276,7 +279,7 @@ public final class InquiryDesk {
             return select(
                     found(condition + " AND " + ours(table), table),
                     row,
-                    "SELECT " + keys + ", " + RowSums.sql(row.getDescriptorForType()) + " FROM found GROUP BY " + keys);
+                    "SELECT " + keys + ", " + RowSums.sql(row.getDescriptorForType()) + " FROM found GROUP BY ALL");
         }
 
         /** The query reads the rows as {@code found}. */

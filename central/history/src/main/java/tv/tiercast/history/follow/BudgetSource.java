@@ -1,5 +1,6 @@
 package tv.tiercast.history.follow;
 
+import tv.tiercast.core.ledger.MonitorReadings;
 import com.google.common.collect.Iterables;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.PlannedBudgets;
@@ -34,6 +35,9 @@ record BudgetSource(String cause, String words) {
                                 "declared_cut",
                                 "declared by " + declared.getSource() + PlannedBudgets.remark(declared));
             }
+        }
+        if (kbps == recorded.getLinkKbps() && MonitorReadings.isInferred(recorded)) {
+            return new BudgetSource("congestion", "what got through when the uplink lost packets");
         }
         // A monitor may give TV a smaller share of a sound link than the configuration does.
         boolean sound = recorded.hasLinkShare()

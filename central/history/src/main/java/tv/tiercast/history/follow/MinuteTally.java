@@ -57,6 +57,7 @@ final class MinuteTally {
                 case LOWERED ->
                     row.setLoweredS(row.getLoweredS() + amount).setUplinkLoweredS(row.getUplinkLoweredS() + forUplink);
                 case DARK -> row.setDarkS(row.getDarkS() + amount);
+                case DAMAGED -> {}
                 default -> row.setRefused(row.getRefused() + amount);
             }
         }

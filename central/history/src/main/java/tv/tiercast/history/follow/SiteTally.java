@@ -31,6 +31,7 @@ final class SiteTally {
     /** By viewer, when it got in. */
     private final Map<Long, Long> endedWaitsMs = new HashMap<>(0);
 
+    private final DamageFollower damage = new DamageFollower();
     private final int site;
 
     /** While all are dark no session can end, so newcomers would be counted on top of those whom they replace. */
@@ -77,6 +78,7 @@ final class SiteTally {
         darkUntilMs = second.isBlackedOut() ? look.wallMs() + 1000 : darkUntilMs;
         endedWaitsMs.forEach((viewer, admittedMs) -> endWait(minute, viewer, admittedMs));
         endedWaitsMs.clear();
+        damage.addNews(second.state().getVitalsList(), minute);
         boolean cutOff = second.state().getUnreported()
                 || (!second.state().getConnected() && ledger.owner().getEpoch() != 0);
         sums.setSeconds(sums.getSeconds() + seconds)

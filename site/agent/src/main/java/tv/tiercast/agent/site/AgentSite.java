@@ -303,6 +303,8 @@ public final class AgentSite implements Standing {
         // However many periods a pause has swallowed, it counts as one.
         surveyAtMs += ((nowMs - surveyAtMs) / PERIOD_MS + 1) * PERIOD_MS;
         link.onPeriod();
+        audience.loss().onPeriod(delivered(), PERIOD_MS, nowMs);
+        vitals.onDamage(audience.loss().damage().totals(ownership.epoch()));
         vitals.onStalls(concerns.reviewStalls(ownership.owned() ? records.stalls.concerns(nowMs) : List.of()));
         audience.passedReports().dropExpired(nowMs);
         if (!ownership.owned()) {
@@ -407,6 +409,7 @@ public final class AgentSite implements Standing {
 
     private void onGained(Owner owner, Owner before, long nowMs) {
         vitals.restart();
+        audience.loss().damage().onOwned();
         // An agent that could not read the table may never have heard of the owner before it.
         String former = owner.getFormerAddress().isEmpty() ? before.getViewerAddress() : owner.getFormerAddress();
         audience.onGained(former, nowMs);

@@ -236,7 +236,9 @@ final class KnownReading {
         MonitorReading lost = lowestIfLost();
         String monitor = lost != null ? lost.getMonitor() : reading.getMonitor();
         Budget read = Budgets.withLinkMonitor(Budgets.withLink(budget, OptionalLong.of(kbps)), monitor);
-        if (reading.getUplinkKbps() > 0 && lost == null) {
+        if (monitor.equals(MonitorReadings.INFERRED)) {
+            read = read.toBuilder().clearLinkShare().build(); // it is all TV's, and says nothing of the whole link
+        } else if (reading.getUplinkKbps() > 0 && lost == null) {
             read = Budgets.withLinkShare(read, (double) reading.getKbps() / reading.getUplinkKbps());
         }
         if (kbps != budget.getLinkKbps() || !read.getLinkMonitor().equals(budget.getLinkMonitor())) {

@@ -154,10 +154,11 @@ final class PlannerInputs {
         return isUsable(request.getOldestMeasurementMs(), nowMs) ? request : RequestReports.leftOutOf(request);
     }
 
-    LinkStates linkStates(ToSite question) {
+    LinkStates linkStates(ToSite question, long nowMs) {
         LinkStates.Builder states = LinkStates.newBuilder().setId(question.getWantLinkStates());
         if (surveys > 0 && !question.getWithoutStates()) {
             audience.showLinks(states);
+            states.addAllDamaged(audience.loss().damage().byViewer(nowMs));
         }
         return states.build();
     }

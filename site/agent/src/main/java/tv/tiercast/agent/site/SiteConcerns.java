@@ -86,6 +86,13 @@ final class SiteConcerns {
         if (!spells.isEmpty()) {
             concerns.add(sharedLoss(spells, nowMs));
         }
+        int damaged = audience.loss().damage().alarmingViewers();
+        if (damaged > 0) {
+            concerns.add(concern(
+                    Concerns.PICTURES_DAMAGED,
+                    true,
+                    "the pictures of " + damaged + " of its viewers keep losing packets on their way to it"));
+        }
         concerns.addAll(UnservedViewers.of(audience, nowMs));
         Map<Integer, String> lacking = audience.addresses().lacking();
         if (!lacking.isEmpty()) {

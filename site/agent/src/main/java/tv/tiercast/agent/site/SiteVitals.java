@@ -1,5 +1,7 @@
 package tv.tiercast.agent.site;
 
+import tv.tiercast.protocol.vitals.SiteDamage;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,10 @@ final class SiteVitals {
         }
     }
 
+    void onDamage(Optional<SiteDamage> totals) {
+        totals.ifPresent(own::setDamage);
+    }
+
     void onStalls(List<Concern> present) {
         stalls = present;
     }
@@ -65,6 +71,7 @@ final class SiteVitals {
     /** For a new owner. */
     void restart() {
         standby = null;
+        own.clearDamage();
     }
 
     /** Whether this agent has ever raised the alarm for a standby that has gone. */

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.link.DamageTally;
 import java.util.List;
 import tv.tiercast.core.link.LossSpells;
 import tv.tiercast.core.link.UpstreamLoss;
@@ -11,10 +13,22 @@ import tv.tiercast.protocol.vitals.LossSpell;
 public final class LossWatch {
     final UpstreamLoss upstream = new UpstreamLoss();
     private final LossSpells spells = new LossSpells();
+    private final DamageTally damage = new DamageTally();
+    private MeasuredLoss newest = MeasuredLoss.getDefaultInstance();
 
     public void onMeasured(MeasuredLoss loss, long nowMs) {
         upstream.onMeasured(loss, nowMs);
         spells.onMeasured(loss, nowMs);
+        newest = loss;
+    }
+
+    public void onPeriod(Ledger delivered, long periodMs, long nowMs) {
+        damage.onPeriod(newest.getGroupsList(), delivered, periodMs, nowMs);
+        newest = MeasuredLoss.getDefaultInstance();
+    }
+
+    public DamageTally damage() {
+        return damage;
     }
 
     public void onCounters(Counters counters) {

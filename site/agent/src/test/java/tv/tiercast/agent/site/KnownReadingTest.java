@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import tv.tiercast.core.ledger.MonitorReadings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,16 @@ class KnownReadingTest {
         assertThat(read.getHigherReadingsList())
                 .extracting(MonitorReading::getMonitor)
                 .containsExactly("near", "third");
+    }
+
+    /** The report would take a congested link for a sound one of which TV gets a sliver. */
+    @Test
+    void anInferredReadingIsNoShareOfTheWholeLink() {
+        KnownReading known = new KnownReading();
+        known.take(LinkCapacity.newBuilder().setKbps(300).setUplinkKbps(10_000).setMonitor(MonitorReadings.INFERRED).build());
+        Budget before = Budget.newBuilder().setLinkKbps(9_400).setLinkShare(0.94).build();
+
+        assertThat(known.into(before, known.measuredKbps()).hasLinkShare()).isFalse();
     }
 
     @Test

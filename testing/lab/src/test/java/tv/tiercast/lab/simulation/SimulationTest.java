@@ -42,6 +42,7 @@ class SimulationTest {
         "PLANNED, 10",
         "TIERS, 10",
         "CHANNELS, 12",
+        "CONGESTION, 6",
         "LINES, 10"
     })
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {

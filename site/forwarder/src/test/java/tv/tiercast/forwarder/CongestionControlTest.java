@@ -1,0 +1,223 @@
+package tv.tiercast.forwarder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.forwarder.plane.Arrivals;
+
+/** A link that drops datagrams at random, under a site that follows the reading down at once, and up after 6 s. */
+class CongestionControlTest {
+    private static final long TICK_US = 100_000;
+    private static final double KBPS_PER_DATAGRAM_A_TICK = 1_316 * 8 / 100.0;
+
+    private static final class Site {
+        final CongestionControl control = new CongestionControl();
+        final SplittableRandom random;
+        final int channels;
+        final long needKbps;
+        final List<Long> limits = new ArrayList<>();
+        final List<Long> loads = new ArrayList<>();
+        IntToDoubleFunction feedLoss = channel -> 0;
+        double linkShare = 10;
+        long monitoredKbps = Long.MAX_VALUE;
+        int drainTicks;
+        boolean cutOff;
+        long loadKbps;
+        long totalBytes;
+        long nowUs;
+        int cuts;
+        int lossyTicks;
+        int lowTicks;
+
+        Site(int channels, long seed) {
+            this.channels = channels;
+            random = new SplittableRandom(seed);
+            needKbps = 2_000L * channels;
+            loadKbps = needKbps;
+            run(10);
+        }
+
+        Site run(double seconds) {
+            for (int tick = 0; tick < seconds * 10; tick++) {
+                nowUs += TICK_US;
+                loads.add(loadKbps);
+                control.onTick(carry(), loadKbps, limitKbps(), nowUs);
+                limits.add(Math.min(needKbps, limitKbps()));
+                long nextKbps = cutOff ? loadKbps : last(limits, 60).stream().min(Long::compare).orElseThrow();
+                cuts += nextKbps < loadKbps ? 1 : 0;
+                loadKbps = nextKbps;
+                lowTicks += loadKbps < needKbps ? 1 : 0;
+            }
+            return this;
+        }
+
+        long limitKbps() {
+            return Math.min(monitoredKbps, control.kbps().orElse(Long.MAX_VALUE));
+        }
+
+        double loadOfLink() {
+            return loadKbps / (linkShare * needKbps);
+        }
+
+        private Arrivals carry() {
+            long offeredKbps = last(loads, 1 + drainTicks).stream().max(Long::compare).orElseThrow();
+            double carried = Math.min(1, linkShare * needKbps / offeredKbps);
+            List<Arrivals.Count> counts = new ArrayList<>();
+            for (int channel = 1; channel <= channels; channel++) {
+                int sent = (int) (offeredKbps / KBPS_PER_DATAGRAM_A_TICK / channels + random.nextDouble());
+                double passes = carried * (1 - feedLoss.applyAsDouble(channel));
+                long lost = random.doubles(sent).filter(die -> die >= passes).count();
+                totalBytes += 1_316 * (sent - lost);
+                counts.add(new Arrivals.Count(channel, 7L * sent, 7 * lost));
+            }
+            lossyTicks += counts.stream().anyMatch(count -> count.lost() > 0) ? 1 : 0;
+            return new Arrivals(totalBytes, nowUs, drainTicks * TICK_US, counts);
+        }
+
+        private static List<Long> last(List<Long> all, int count) {
+            return all.subList(Math.max(0, all.size() - count), all.size());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 0.5, 0", "3, 0.2, 0", "10, 0.9, 0", "100, 0.99, 0", "100, 0.3, 0", "10, 0.5, 25"})
+    void anOverfullUplinkIsFittedByOneCut(int channels, double linkShare, int drainTicks) {
+        Site site = new Site(channels, 1);
+        site.linkShare = linkShare;
+        site.drainTicks = drainTicks;
+
+        assertThat(site.run(2).loadOfLink()).isBetween(0.8, 1.0);
+        assertThat(site.run(15).cuts).isEqualTo(1);
+        assertThat(site.loadOfLink()).isBetween(0.8, 1.0);
+    }
+
+    @Test
+    void aLastingShortageIsProbedEverMoreRarelyAndItsEndIsFound() {
+        Site site = new Site(20, 1);
+        site.linkShare = 0.5;
+
+        site.run(1_800);
+
+        assertThat(site.cuts).isBetween(5, 9);
+        assertThat(site.lossyTicks).as("tenths of a second with loss, in half an hour").isLessThan(150);
+        site.linkShare = 10;
+        assertThat(site.run(340).loadKbps).isEqualTo(site.needKbps);
+        assertThat(site.control.kbps()).isEmpty();
+    }
+
+    @Test
+    void aShortDipIsOverWithinAMinute() {
+        Site site = new Site(20, 1);
+        site.linkShare = 0.3;
+        site.run(5).linkShare = 10;
+
+        assertThat(site.run(45).loadKbps).isEqualTo(site.needKbps);
+    }
+
+    @Test
+    void aLinkThatFallsStepByStepIsFollowed() {
+        Site site = new Site(20, 1);
+        for (double share : new double[] {0.6, 0.36, 0.2}) {
+            site.linkShare = share;
+            assertThat(site.run(2).loadOfLink()).isBetween(0.8, 1.0);
+            site.run(4);
+        }
+        site.linkShare = 0.12;
+
+        assertThat(site.run(7).loadOfLink()).isBetween(0.8, 1.0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0.01", "3, 0.03", "3, 0.3", "10, 0.003", "10, 0.03", "50, 0.002", "50, 0.1", "50, 0.7"})
+    void lossAtTheHeadEndLeavesNobodyLow(int channels, double share) {
+        for (long seed = 1; seed <= 5; seed++) {
+            Site site = new Site(channels, seed);
+            site.feedLoss = channel -> share;
+
+            site.run(500);
+
+            assertThat(site.lowTicks).as("seed %d", seed).isLessThan(600);
+            assertThat(site.cuts).as("seed %d", seed).isLessThanOrEqualTo(4);
+            assertThat(site.loadKbps).as("seed %d", seed).isEqualTo(site.needKbps);
+        }
+    }
+
+    @Test
+    void burstsAtTheHeadEndDoNotWalkTheSiteDown() {
+        Site site = new Site(20, 1);
+        for (int burst = 0; burst < 40; burst++) {
+            site.feedLoss = channel -> 0.2;
+            site.run(2).feedLoss = channel -> 0;
+            site.run(10);
+        }
+
+        assertThat(site.cuts).isLessThanOrEqualTo(3);
+        assertThat(site.lowTicks).isLessThan(600);
+    }
+
+    @Test
+    void congestionIsFittedBesideALossThatNothingCures() {
+        Site site = new Site(20, 1);
+        site.feedLoss = channel -> 0.03;
+        site.run(30).linkShare = 0.5;
+
+        assertThat(site.run(2).loadOfLink()).isBetween(0.8, 1.0);
+        assertThat(site.run(14).loadOfLink()).isBetween(0.8, 1.0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "40, 1", "40, 3"})
+    void aFewBadChannelsCutNothing(int channels, int bad) {
+        Site site = new Site(channels, 1);
+        site.feedLoss = channel -> channel <= bad ? 0.5 : 0;
+
+        assertThat(site.run(60).cuts).isZero();
+    }
+
+    @Test
+    void norDoesAShortGapOrABadChannelBesideStrayLosses() {
+        Site site = new Site(10, 1);
+        site.feedLoss = channel -> 0.9;
+        site.run(0.5).feedLoss = channel -> 0;
+        site.run(10).feedLoss = channel -> channel == 1 ? 0.5 : 0.0002;
+
+        assertThat(site.run(300).cuts).isZero();
+    }
+
+    @Test
+    void lossWhileAMonitorsCutDrainsIsExplained() {
+        Site site = new Site(10, 1);
+        site.drainTicks = 30;
+        site.linkShare = 0.5;
+        site.monitoredKbps = site.needKbps * 47 / 100;
+
+        assertThat(site.run(10).control.kbps()).isEmpty();
+    }
+
+    @Test
+    void aReadingThatIsNotFittedFollowsTheLinkAndEndsWithTheLoss() {
+        Site site = new Site(10, 1);
+        site.cutOff = true;
+        site.linkShare = 0.3;
+        site.run(60).linkShare = 0.7;
+
+        assertThat(site.run(3).limitKbps()).isBetween(site.needKbps * 55 / 100, site.needKbps * 70 / 100);
+        site.linkShare = 10;
+        assertThat(site.run(1).control.kbps()).isEmpty();
+    }
+
+    @Test
+    void whatWasCountedBeforeAPauseIsNotUsed() {
+        Site site = new Site(10, 1);
+        site.linkShare = 0.3;
+        site.run(1.2).nowUs += 6_000_000;
+
+        assertThat(site.run(1).control.kbps()).isEmpty();
+    }
+}
