@@ -98,8 +98,8 @@ public final class DamageTally {
 
     private static boolean isAmong(List<GroupLoss> lossy, int channel, int kbps) {
         for (GroupLoss loss : lossy) {
-            if (loss.getChannel() == 0
-                    || (loss.getChannel() == channel && (loss.getKbps() == 0 || loss.getKbps() == kbps))) {
+            boolean ofTier = loss.getChannel() == channel && (loss.getKbps() == 0 || loss.getKbps() == kbps);
+            if (loss.getLossPpm() != 0 && (ofTier || loss.getChannel() == 0)) {
                 return kbps > 0;
             }
         }

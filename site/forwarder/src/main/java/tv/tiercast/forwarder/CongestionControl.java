@@ -86,9 +86,10 @@ final class CongestionControl {
     }
 
     /** Goes on from an earlier forwarder's reading, as if that had just cured a loss. */
-    void inherit(long earlierKbps, long nowUs) {
-        kbps = earlierKbps;
-        throughKbps = (long) (earlierKbps / TV_SHARE);
+    void inherit(OptionalLong earlierKbps, long nowUs) {
+        kbps = earlierKbps.orElse(NO_LIMIT);
+        throughKbps = (long) (kbps / TV_SHARE);
+        cuts.clear();
         interruptedKbps = NO_LIMIT;
         lastEvidenceUs = nowUs;
         hold(nowUs);
@@ -121,17 +122,19 @@ final class CongestionControl {
     private void awaitFit(long nowUs) {
         Loss loss = gauge.find(true);
         Cut last = cuts.peek();
-        if (loss != null) {
-            if (last == null) {
-                cut(loss, nowUs);
-            } else if (Math.abs(loss.throughKbps() - throughKbps) > LEAST_CHANGE * throughKbps) {
-                kbps = cuts.pop().beforeKbps;
-                cut(loss, nowUs);
-            }
-        } else if (last == null ? gauge.covers(Window.LONG) : hasEnded(last.loss)) {
+        if (last == null ? loss == null && gauge.covers(Window.LONG) : hasEnded(last.loss)) {
             kbps = last == null ? NO_LIMIT : cuts.pop().beforeKbps;
             hold(nowUs);
+        } else if (loss != null && (last == null || replaces(loss, last.loss))) {
+            kbps = last == null ? NO_LIMIT : cuts.pop().beforeKbps;
+            cut(loss, nowUs);
         }
+    }
+
+    /** The long window goes on showing a heavy loss that has ended. */
+    private static boolean replaces(Loss next, Loss last) {
+        return (next.window() != Window.LONG || last.window() == Window.LONG)
+                && Math.abs(next.throughKbps() - last.throughKbps()) > LEAST_CHANGE * last.throughKbps();
     }
 
     private void judgeTrial(long loadKbps, long nowUs) {

@@ -25,10 +25,10 @@ final class InferredReading {
     /** Call it every 100 ms. Returns whether there is news of the reading. */
     boolean review(Arrivals arrivals, Fanout fanout, long nowUs, long wallMs) {
         OptionalLong standing = readings.kbpsOf(MonitorReadings.INFERRED);
-        boolean inherits = standing.isPresent() && !standing.equals(control.kbps());
+        boolean inherits = !standing.equals(control.kbps());
         if (inherits) {
-            // It is not repeated, so it stays an assumed one, on which no early cut rests.
-            control.inherit(standing.getAsLong(), nowUs);
+            // The disk, an agent or the table has given or ended it. It is not repeated, so it stays an assumed one, on which no early cut rests.
+            control.inherit(standing, nowUs);
         } else if (control.kbps().isEmpty() && !fanout.plane().measuresLoss()) {
             return false;
         }

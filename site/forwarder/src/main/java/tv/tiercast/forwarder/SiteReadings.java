@@ -44,6 +44,11 @@ final class SiteReadings {
             this.heard = link != null;
         }
 
+        /** An inferred reading has no monitor that could have stopped, and ends by itself. */
+        boolean isWithdrawable() {
+            return !heard && !isInferred();
+        }
+
         boolean isInferred() {
             return name.equals(MonitorReadings.INFERRED);
         }
@@ -200,7 +205,7 @@ final class SiteReadings {
     private boolean isForgotten(String monitor) {
         return !monitor.equals(TABLE)
                 && !spoken.containsKey(monitor)
-                && inheritedWallMs != Long.MAX_VALUE
+                && (inheritedWallMs != Long.MAX_VALUE || monitor.equals(MonitorReadings.INFERRED))
                 && !has(monitor);
     }
 
@@ -278,14 +283,14 @@ final class SiteReadings {
     void onReading(Object monitor, String name, LinkCapacity reading, long wallMs) {
         OptionalLong before = kbpsOf(lowest());
         boolean withdraws = withdraws(reading);
-        boolean ends = withdraws && sources.stream().anyMatch(source -> !source.heard);
+        boolean ends = withdraws && sources.stream().anyMatch(Source::isWithdrawable);
         long sinceWallMs = sinceWallMs(monitor, reading, wallMs);
         int standing = sources.size();
         boolean news = sources.stream()
                 .noneMatch(source -> source.name.equals(name) && source.reading.getKbps() == reading.getKbps());
         inheritedWallMs = withdraws ? Long.MAX_VALUE : inheritedWallMs;
         sources.removeIf(source -> source.name.equals(TABLE)
-                || (!source.heard && withdraws)
+                || (withdraws && source.isWithdrawable())
                 || (source.name.equals(name) && (!source.heard || source.reading.getRun() == reading.getRun())));
         // The field is unsigned, and the upper half of its range is as good as no limit.
         if (reading.hasKbps() && reading.getKbps() >= 0 && !reading.getWithdraws()) {

@@ -45,7 +45,9 @@ class InferredReadingTest {
         assertThat(alarms()).containsExactly("uplink_congested");
 
         rig.world.runFor(ofSeconds(30));
-        assertThat(told().getKbps()).isZero();
+        agent = rig.connect(Role.AGENT, "0");
+        assertThat(agent.open(0).getCapacity().hasKbps()).isFalse();
+        rig.world.runFor(ofSeconds(2));
         assertThat(alarms()).isEmpty();
     }
 

@@ -14,13 +14,13 @@ import tv.tiercast.lab.summary.DeliveryTable;
 class CongestionRunTest {
     private static final String SCENARIO = """
             duration_s: %d
-            sites: {count: 1, viewers: 30, spread: 0}
+            sites: {count: 2, viewers: 30, spread: 0}
             zaps_per_hour: 0
             turnover_per_hour: 0
             links: {phone: fiber, tablet: fiber, tv: fiber}
             reports: {paced: 0.5}
             events:
-              - {at_s: 10, %s}
+              - {at_s: 20, %s}
               %s
             """;
     private static final String SHRINKS = "do: budget, by: nobody, to_share_of_need: 0.4, for_s: 15";
@@ -29,17 +29,17 @@ class CongestionRunTest {
     @ValueSource(
             strings = {
                 "",
-                "- {at_s: 11.25, do: kill, node: agent-of-site-0, for_s: 20}",
-                "- {at_s: 11, do: kill, node: leader-of-site-0, for_s: 20}",
-                "- {at_s: 14, do: kill, node: forwarder-of-site-0, for_s: 1}",
-                "- {at_s: 14, do: kill, node: forwarder-of-site-0, disk: empty, for_s: 1}"
+                "- {at_s: 21.25, do: kill, node: agent-of-site-0, for_s: 20}",
+                "- {at_s: 21, do: kill, node: leader-of-site-0, for_s: 20}",
+                "- {at_s: 24, do: kill, node: forwarder-of-site-0, for_s: 1}",
+                "- {at_s: 24, do: kill, node: forwarder-of-site-0, disk: empty, for_s: 1}"
             })
     void anUplinkThatShrinksIsFittedAndItsReturnIsFound(String fault) {
-        NavigableMap<Double, Long> loads = loads(80, SHRINKS, fault);
-        long needKbps = loads.floorEntry(10.0).getValue();
+        NavigableMap<Double, Long> loads = loads(90, SHRINKS, fault);
+        long needKbps = loads.floorEntry(20.0).getValue();
 
-        assertThat(loads.floorEntry(12.0).getValue()).isBetween(needKbps * 3 / 10, needKbps * 4 / 10);
-        assertThat(loads.subMap(12.0, 25.0).values()).allMatch(kbps -> kbps <= needKbps * 4 / 10);
+        assertThat(loads.floorEntry(22.0).getValue()).isBetween(needKbps * 3 / 10, needKbps * 4 / 10);
+        assertThat(loads.subMap(22.0, 35.0).values()).allMatch(kbps -> kbps <= needKbps * 4 / 10);
         assertThat(loads.lastEntry().getValue()).isGreaterThanOrEqualTo(needKbps * 98 / 100);
     }
 
@@ -47,17 +47,17 @@ class CongestionRunTest {
     @ValueSource(ints = {3, 30})
     void lossAtTheHeadEndLeavesNobodyLow(int percent) {
         NavigableMap<Double, Long> loads = loads(60, "do: upstream_loss, loss_percent: " + percent, "");
-        long needKbps = loads.floorEntry(10.0).getValue();
+        long needKbps = loads.floorEntry(20.0).getValue();
 
-        assertThat(loads.floorEntry(12.0).getValue()).as("the trial").isLessThan(needKbps);
-        assertThat(loads.tailMap(loads.floorKey(28.0)).values()).allMatch(kbps -> kbps >= needKbps * 98 / 100);
+        assertThat(loads.floorEntry(22.0).getValue()).as("the trial").isLessThan(needKbps);
+        assertThat(loads.tailMap(loads.floorKey(38.0)).values()).allMatch(kbps -> kbps >= needKbps * 98 / 100);
     }
 
     @Test
     void oneBadChannelMovesNobody() {
-        NavigableMap<Double, Long> loads = loads(30, "do: upstream_loss, channel: 1, loss_percent: 30", "");
+        NavigableMap<Double, Long> loads = loads(40, "do: upstream_loss, channel: 1, loss_percent: 30", "");
 
-        assertThat(loads.tailMap(10.0).values()).allMatch(loads.floorEntry(10.0).getValue()::equals);
+        assertThat(loads.tailMap(20.0).values()).allMatch(loads.floorEntry(20.0).getValue()::equals);
     }
 
     /** After each delivery, by its second of the scenario. */
@@ -67,7 +67,7 @@ class CongestionRunTest {
         NavigableMap<Double, Long> loads = new TreeMap<>();
         DeliveryTable table = new DeliveryTable();
         history.parts().forEach(part -> history.readPart(part, seen -> {
-            if (seen.hasDelivery()) {
+            if (seen.hasDelivery() && seen.getSite() == 0) {
                 table.apply(seen.getDelivery(), (viewer, before, after) -> {});
                 loads.put((seen.getAtUs() - history.window().getStartUs()) / 1e6, table.loadKbps());
             }
