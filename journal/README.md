@@ -122,6 +122,7 @@ Read these first. They shaped the product most.
 - [full-forwarder-disk](full-forwarder-disk.md): A forwarder with a full disk goes on from memory.
 - [full-switch](full-switch.md): A cut always gets through a driven switch.
 - [measured-upstream-loss](measured-upstream-loss.md): The forwarder counts each group's loss, in place of a vote among viewers.
+- [inferring-a-reading](inferring-a-reading.md): Loss that several channels share becomes a link reading, on trial.
 - [flow-notes](flow-notes.md): What a bridge remembers for the next forwarder, and for `--rejoin`.
 - [leave-time](leave-time.md): A left group costs its rate for a configured time, in place of three learners.
 - [bytes-on-the-wire](bytes-on-the-wire.md): A packet's overhead is counted as it is on the wire.

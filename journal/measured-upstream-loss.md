@@ -67,7 +67,7 @@ With subtraction alone, the pilot's `why` was right and its pictures were worse.
 | **The same limits, judged by the forwarder's last 3.6 s** | 15% | Tries fail, and back off. One burst lowers nobody, which a lone report could not promise. |
 
 So 0.5.0 still drops less there, and I did not close that gap. Loss under 5% that no raise brought still moves nobody. The right cure is a budget, which the alarm asks for.
-Inferring one from what arrives would keep priorities too, but it would park viewers on a guess, and was not built.
+Inferring one from what arrives would keep priorities too, but it would park viewers on a guess, and was not built. Release 0.8.0 [does so](inferring-a-reading.md).
 
 **No trial is offered while a stream overflows, whoever's loss it is.** That is why an overflow after a raise needs no note of what went before, and why a restart forgets nothing.
 Release 0.5.0 raised such a viewer if the loss was older than its last raise. That gained it nothing: at 3%, 6,000 kbit/s has 17 loss events a second, and scores below every lower tier. Under 2% it is raised as before.

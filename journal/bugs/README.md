@@ -625,6 +625,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [unnumbered-withdrawal-misses-a-cut](unnumbered-withdrawal-misses-a-cut.md): A withdrawal without a sequence does not stop a cut that is on its way.
 - [unplanned-requests-are-never-refused](unplanned-requests-are-never-refused.md): A request that waited seconds to be planned was not refused.
 - [unplayable-for-max-groups](unplayable-for-max-groups.md): A playable channel was refused as `UNPLAYABLE`.
+- [unread-cut-is-not-fitted](unread-cut-is-not-fitted.md): An uplink that shrank with no reading damaged every picture, unseen.
 - [unreported-join-takes-a-mates-room](unreported-join-takes-a-mates-room.md): A join without a report took a critical mate's room.
 - [unreported-site-is-answered-as-empty](unreported-site-is-answered-as-empty.md): `why` and `whatif` answer for an unreported site as if it were empty.
 - [unsaved-cut-is-delivered](unsaved-cut-is-delivered.md): An early cut that could not be saved was delivered, and nobody was told.

@@ -44,14 +44,17 @@ public final class ReportCommand extends HistoryCommand {
 
     private void print(HistoryReport report, Screen screen) {
         SiteMinute total = report.getTotal();
-        long damagedS = report.getSitesList().stream().mapToLong(SiteAccount::getDamagedS).sum();
+        long damagedS = report.getSitesList().stream()
+                .mapToLong(SiteAccount::getDamagedS)
+                .sum();
         long wantedS = total.getViewerS() + total.getShutOutS();
         screen.line(Screen.count(report.getSitesCount()) + (report.getSitesCount() == 1 ? " site, " : " sites, ")
                         + period(report.getFromMs(), report.getToMs())
                         + ". Viewers' times are added up, without what their own lines cost them.")
                 .line("Watched     " + lasting(total.getViewerS()))
                 .line("No picture  " + share(lostS(total), wantedS, lasting(lostS(total))))
-                .line("Damaged     " + share(damagedS, wantedS, lasting(damagedS) + " with packets lost before the site"))
+                .line("Damaged     "
+                        + share(damagedS, wantedS, lasting(damagedS) + " with packets lost before the site"))
                 .line("Lowered     "
                         + share(
                                 total.getLoweredS(),
@@ -81,7 +84,7 @@ public final class ReportCommand extends HistoryCommand {
                         Screen.count(site.getTotals().getRefused()),
                         lasting(site.getTotals().getShortS()),
                         lasting(site.getTotals().getCutOffS()),
- lasting(site.getDamagedS())));
+                        lasting(site.getDamagedS())));
         list(
                 "Uplinks to upgrade, in Mbit/s, with what they cost outside cuts",
                 "SITE|>UPLINK|>PEAK TV NEED|>ADD|>NO PICTURE|>LOWERED",
@@ -95,7 +98,9 @@ public final class ReportCommand extends HistoryCommand {
                         lasting(site.getTotals().getUplinkLostS()),
                         lasting(site.getTotals().getUplinkLoweredS())));
         if (damagedS > 0) {
-            screen.gap().line("Where pictures were damaged, an uplink carried less than it is configured to, or a feed was bad.");
+            screen.gap()
+                    .line(
+                            "Where pictures were damaged, an uplink carried less than it is configured to, or a feed was bad.");
         } else if (report.getUpgradesCount() == 0 && report.getSitesCount() > 0) {
             screen.gap().line("Every uplink, as it is configured now, has room for its site's peak need.");
         }

@@ -1,6 +1,5 @@
 package tv.tiercast.cli.operate;
 
-import tv.tiercast.core.ledger.MonitorReadings;
 import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -15,6 +14,7 @@ import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Screen;
 import tv.tiercast.controller.operator.StandingFallback;
+import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -128,7 +128,10 @@ public final class SiteCommand extends ClientCommand {
             }
         }
         if (budget.hasLinkKbps()) {
-            screen.line("           " + Screen.mbps(budget.getLinkKbps()) + (budget.getLinkMonitor().equals(MonitorReadings.INFERRED) ? " from what got through when its uplink lost packets" : " from the site's link reading"));
+            screen.line("           " + Screen.mbps(budget.getLinkKbps())
+                    + (budget.getLinkMonitor().equals(MonitorReadings.INFERRED)
+                            ? " from what got through when its uplink lost packets"
+                            : " from the site's link reading"));
         }
     }
 

@@ -58,7 +58,8 @@ class SiteConcernsTest {
         rig.setLoss(0, 0);
         rig.run(12_000);
         assertThat(concerns("pictures_damaged")).isEmpty();
-        assertThat(rig.controllers.vitals.get(0).getDamage().getViewerMsList().stream().reduce(0L, Long::sum))
+        assertThat(rig.controllers.vitals.get(0).getDamage().getViewerMsList().stream()
+                        .reduce(0L, Long::sum))
                 .isBetween(25_000L, 27_000L);
     }
 

@@ -86,7 +86,8 @@ final class CongestionGauge {
     /** Whether the site carries enough channels to tell its uplink's loss from a feed's. */
     boolean hasSeveralChannels() {
         List<Arrivals.Count> groups = ticks.isEmpty() ? List.of() : newest().groups();
-        return groups.stream().anyMatch(group -> group.channel() != groups.get(0).channel());
+        return groups.stream()
+                .anyMatch(group -> group.channel() != groups.get(0).channel());
     }
 
     /** As {@link Loss#share}, of a window that is covered. */
@@ -125,7 +126,8 @@ final class CongestionGauge {
         List<Tick> measured = span.subList(window.partTicks, span.size());
         double share = sum(measured).share();
         long loadKbps = measured.stream().mapToLong(Tick::loadKbps).max().orElseThrow();
-        // The bytes include other senders', and bare MPEG-TS undercounts heavy loss. So each figure can only be too high.
+        // The bytes include other senders', and bare MPEG-TS undercounts heavy loss. So each figure can only be too
+        // high.
         long arrivedKbps = (newest().totalBytes() - before.totalBytes()) * 8_000 / elapsedUs;
         return new Loss(window, share, whole.lost, loadKbps, Math.min(arrivedKbps, (long) (loadKbps * (1 - share))));
     }
@@ -153,7 +155,8 @@ final class CongestionGauge {
         int channels = sent.size();
         int lossyChannels = lost.size();
         if (channels > 1 && lossyChannels > 0) {
-            int worst = Collections.max(lost.int2LongEntrySet(), Comparator.comparingLong(Int2LongMap.Entry::getLongValue))
+            int worst = Collections.max(
+                            lost.int2LongEntrySet(), Comparator.comparingLong(Int2LongMap.Entry::getLongValue))
                     .getIntKey();
             sent.remove(worst);
             lost.remove(worst);

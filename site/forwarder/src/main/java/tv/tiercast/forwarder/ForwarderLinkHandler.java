@@ -218,7 +218,11 @@ final class ForwarderLinkHandler implements LinkHandler {
         }
         Role needed = call.hasRelayBeat()
                 ? Role.RELAY
-                : call.hasWatch() || call.hasSetCapacity() || call.hasSetLoss() || call.hasSetPath() || call.hasSetTiers()
+                : call.hasWatch()
+                                || call.hasSetCapacity()
+                                || call.hasSetLoss()
+                                || call.hasSetPath()
+                                || call.hasSetTiers()
                         ? Role.MONITOR
                         : Role.AGENT;
         if (peer.is(needed, site) || (call.hasWatch() && peer.is(Role.AGENT, site))) {

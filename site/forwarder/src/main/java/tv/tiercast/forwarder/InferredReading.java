@@ -27,7 +27,8 @@ final class InferredReading {
         OptionalLong standing = readings.kbpsOf(MonitorReadings.INFERRED);
         boolean inherits = !standing.equals(control.kbps());
         if (inherits) {
-            // The disk, an agent or the table has given or ended it. It is not repeated, so it stays an assumed one, on which no early cut rests.
+            // The disk, an agent or the table has given or ended it. It is not repeated, so it stays an assumed one, on
+            // which no early cut rests.
             control.inherit(standing, nowUs);
         } else if (control.kbps().isEmpty() && !fanout.plane().measuresLoss()) {
             return false;

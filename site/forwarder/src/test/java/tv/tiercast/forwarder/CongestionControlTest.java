@@ -49,7 +49,9 @@ class CongestionControlTest {
                 loads.add(loadKbps);
                 control.onTick(carry(), loadKbps, limitKbps(), nowUs);
                 limits.add(Math.min(needKbps, limitKbps()));
-                long nextKbps = cutOff ? loadKbps : last(limits, 60).stream().min(Long::compare).orElseThrow();
+                long nextKbps = cutOff
+                        ? loadKbps
+                        : last(limits, 60).stream().min(Long::compare).orElseThrow();
                 cuts += nextKbps < loadKbps ? 1 : 0;
                 loadKbps = nextKbps;
                 lowTicks += loadKbps < needKbps ? 1 : 0;
@@ -66,7 +68,8 @@ class CongestionControlTest {
         }
 
         private Arrivals carry() {
-            long offeredKbps = last(loads, 1 + drainTicks).stream().max(Long::compare).orElseThrow();
+            long offeredKbps =
+                    last(loads, 1 + drainTicks).stream().max(Long::compare).orElseThrow();
             double carried = Math.min(1, linkShare * needKbps / offeredKbps);
             List<Arrivals.Count> counts = new ArrayList<>();
             for (int channel = 1; channel <= channels; channel++) {
@@ -105,7 +108,9 @@ class CongestionControlTest {
         site.run(1_800);
 
         assertThat(site.cuts).isBetween(5, 9);
-        assertThat(site.lossyTicks).as("tenths of a second with loss, in half an hour").isLessThan(150);
+        assertThat(site.lossyTicks)
+                .as("tenths of a second with loss, in half an hour")
+                .isLessThan(150);
         site.linkShare = 10;
         assertThat(site.run(340).loadKbps).isEqualTo(site.needKbps);
         assertThat(site.control.kbps()).isEmpty();

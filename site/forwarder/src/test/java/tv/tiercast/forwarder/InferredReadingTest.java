@@ -65,7 +65,11 @@ class InferredReadingTest {
     }
 
     private List<String> alarms() {
-        return agent.last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters).getVitals().getConcernsList().stream()
+        return agent
+                .last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters)
+                .getVitals()
+                .getConcernsList()
+                .stream()
                 .map(Concern::getName)
                 .toList();
     }

@@ -1,6 +1,5 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.protocol.vitals.ViewerDamage;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -20,6 +19,7 @@ import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.protocol.vitals.ViewerDamage;
 
 /** A viewer's moves, in words for whoever is on call. */
 final class Explanations {

@@ -1,13 +1,12 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.protocol.Concerns;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.SiteList;
 import tv.tiercast.api.model.SiteSummary;
@@ -18,6 +17,7 @@ import tv.tiercast.controller.query.SiteAlarm;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.Regions;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.vitals.Concern;
 
@@ -186,7 +186,8 @@ public final class FleetQueries {
     }
 
     private static int refused(SiteState state) {
-        return state.getRefused() + concerns(state).mapToInt(Concern::getRefused).sum();
+        return state.getRefused()
+                + concerns(state).mapToInt(Concern::getRefused).sum();
     }
 
     private static Stream<Concern> concerns(SiteState state) {

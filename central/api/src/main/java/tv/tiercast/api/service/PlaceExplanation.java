@@ -1,6 +1,5 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.core.ledger.MonitorReadings;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.core.fit.ViewerFit;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;

@@ -1,10 +1,10 @@
 package tv.tiercast.api.service;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Lists;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.HistoryReport;
 import tv.tiercast.api.model.SiteAccount;
@@ -19,7 +19,10 @@ final class SiteAccounts {
     private static final double SPENDABLE = 0.99;
 
     private static final Comparator<SiteAccount> BY_LOSS = Comparator.<SiteAccount>comparingLong(
-                    site -> site.getTotals().getParkedS() + site.getTotals().getDarkS() + site.getTotals().getShutOutS() + site.getDamagedS())
+                    site -> site.getTotals().getParkedS()
+                            + site.getTotals().getDarkS()
+                            + site.getTotals().getShutOutS()
+                            + site.getDamagedS())
             .thenComparingLong(site -> site.getTotals().getLoweredS())
             .thenComparingLong(site -> site.getTotals().getRefused())
             .thenComparingLong(site -> site.getTotals().getCutOffS());
@@ -38,14 +41,17 @@ final class SiteAccounts {
                 .map(site -> account(site, index.find(site.getSite()), monitorShares.getOrDefault(site.getSite(), 1.0))
                         .setDamagedS(damagedS.getOrDefault(site.getSite(), 0L))
                         .build())
-                .sorted(BY_LOSS.reversed().thenComparingInt(site -> site.getTotals().getSite()))
+                .sorted(BY_LOSS.reversed()
+                        .thenComparingInt(site -> site.getTotals().getSite()))
                 .toList();
         List<SiteMinute> total = RowSums.of(
                 Lists.transform(totals, site -> site.toBuilder().clearSite().build()));
         return HistoryReport.newBuilder()
                 .addAllSites(accounts)
                 .setTotal(total.isEmpty() ? SiteMinute.getDefaultInstance() : total.get(0))
-                .addAllHarms(RowSums.of(Lists.transform(harms, harm -> harm.toBuilder().clearSite().build())).stream()
+                .addAllHarms(RowSums.of(Lists.transform(
+                                harms, harm -> harm.toBuilder().clearSite().build()))
+                        .stream()
                         .sorted(Comparator.comparing(HarmMinute::getHarm).thenComparingLong(harm -> -harm.getAmount()))
                         .toList())
                 .addAllUpgrades(accounts.stream()

@@ -87,7 +87,8 @@ public final class ViewerCalls {
                 SettingsEdits.overridesOf(backend.settings(), site.getSite()).get(request.getViewer());
         viewer.setStopped(ruling == PriorityOverrides.STOPPED);
         viewer.setDamagedS(trace.getDamage().getSeconds());
-        String context = Explanations.damage(trace.getDamage()) + Explanations.override(ruling) + Explanations.caveat(site);
+        String context =
+                Explanations.damage(trace.getDamage()) + Explanations.override(ruling) + Explanations.caveat(site);
         Optional<Change> storedMove = copy.getLedger().getUnconfirmedList().stream()
                 .filter(move -> move.getViewer() == request.getViewer())
                 .findFirst();

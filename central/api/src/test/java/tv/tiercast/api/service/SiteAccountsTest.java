@@ -1,6 +1,5 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.history.row.HarmMinute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -10,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.api.model.HistoryReport;
 import tv.tiercast.api.model.SiteAccount;
 import tv.tiercast.api.wire.AnswerCsv;
+import tv.tiercast.history.row.HarmMinute;
 import tv.tiercast.history.row.SiteMinute;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
@@ -51,12 +51,15 @@ class SiteAccountsTest {
         HarmMinute.Builder damage = HarmMinute.newBuilder().setHarm(HarmMinute.Harm.DAMAGED);
         HistoryReport.Builder damaged = SiteAccounts.report(
                 List.of(needing(0, 1).setParkedS(20).build(), needing(1, 1).build()),
-                List.of(damage.setSite(0).setAmount(5).build(), damage.setSite(1).setAmount(60).build()),
+                List.of(
+                        damage.setSite(0).setAmount(5).build(),
+                        damage.setSite(1).setAmount(60).build()),
                 new SiteIndex(NetworkConfig.getDefaultInstance()),
                 Map.of());
 
         assertThat(damaged.getSitesList()).extracting(SiteAccount::getDamagedS).containsExactly(60L, 5L);
-        assertThat(damaged.getHarmsList()).containsExactly(damage.clearSite().setAmount(65).build());
+        assertThat(damaged.getHarmsList())
+                .containsExactly(damage.clearSite().setAmount(65).build());
     }
 
     @Test

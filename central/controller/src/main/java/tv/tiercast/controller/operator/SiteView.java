@@ -1,6 +1,5 @@
 package tv.tiercast.controller.operator;
 
-import tv.tiercast.protocol.vitals.ViewerDamage;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ports.SitePorts;
 import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.protocol.vitals.ViewerDamage;
 
 /** What a {@link QueryHandler} may read of one site. */
 public interface SiteView {

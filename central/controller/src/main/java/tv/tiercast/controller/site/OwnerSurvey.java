@@ -1,8 +1,7 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.protocol.vitals.ViewerDamage;
-import java.util.List;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.Measurements;
@@ -10,6 +9,7 @@ import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.LinkStates;
 import tv.tiercast.protocol.site.Survey;
 import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.protocol.vitals.ViewerDamage;
 
 /**
  * Asks a site's owner for what only a query needs: word of all that it has delivered, and its viewers' link states. Queries

@@ -1,6 +1,5 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.protocol.vitals.ViewerDamage;
 import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.List;
@@ -43,6 +42,7 @@ import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.protocol.vitals.ViewerDamage;
 
 /**
  * One site on one replica. Its owner writes the records, and the replica checks and keeps them. Queries are answered from

@@ -138,8 +138,7 @@ public final class InquiryDesk {
                 case SITE_TOTALS ->
                     answer.addAllSites(sums(HistoryTable.SITES, SiteMinute.getDefaultInstance(), "site", "true"));
                 case HARMS ->
-                    answer.addAllHarms(
-                            sums(HistoryTable.HARMS, HarmMinute.getDefaultInstance(), HARM_KEYS, "true"));
+                    answer.addAllHarms(sums(HistoryTable.HARMS, HarmMinute.getDefaultInstance(), HARM_KEYS, "true"));
                 case TIMELINE -> answer.addAllSteps(timeline());
                 case LOWEST_BUDGETS -> answer.addAllSeries(lowestBudgets());
                 case CHANNEL_VIEWERS ->

@@ -1,8 +1,8 @@
 package tv.tiercast.history.follow;
 
-import tv.tiercast.core.ledger.MonitorReadings;
 import com.google.common.collect.Iterables;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;

@@ -138,7 +138,9 @@ final class SiteRecords {
             steward.reportDelivery();
             reports.sendTo(
                     from,
-                    reports.header().setLinkStates(inputs.linkStates(message, nowMs)).build());
+                    reports.header()
+                            .setLinkStates(inputs.linkStates(message, nowMs))
+                            .build());
         }
         if (steward.knownRevision() > revision) {
             site.figures.timeCut();

@@ -1,9 +1,8 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.protocol.vitals.SiteDamage;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.protocol.Concerns;
@@ -12,6 +11,7 @@ import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.standby.Attendance;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.protocol.vitals.SiteDamage;
 import tv.tiercast.runtime.Release;
 
 /** What an owner tells the controllers of the site's nodes, and of the bytes that its forwarder sends. */

@@ -1,8 +1,8 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.List;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.link.DamageTally;
-import java.util.List;
 import tv.tiercast.core.link.LossSpells;
 import tv.tiercast.core.link.UpstreamLoss;
 import tv.tiercast.protocol.forwarder.Counters;

@@ -1,9 +1,9 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.core.ledger.MonitorReadings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.Budget;
@@ -43,8 +43,13 @@ class KnownReadingTest {
     @Test
     void anInferredReadingIsNoShareOfTheWholeLink() {
         KnownReading known = new KnownReading();
-        known.take(LinkCapacity.newBuilder().setKbps(300).setUplinkKbps(10_000).setMonitor(MonitorReadings.INFERRED).build());
-        Budget before = Budget.newBuilder().setLinkKbps(9_400).setLinkShare(0.94).build();
+        known.take(LinkCapacity.newBuilder()
+                .setKbps(300)
+                .setUplinkKbps(10_000)
+                .setMonitor(MonitorReadings.INFERRED)
+                .build());
+        Budget before =
+                Budget.newBuilder().setLinkKbps(9_400).setLinkShare(0.94).build();
 
         assertThat(known.into(before, known.measuredKbps()).hasLinkShare()).isFalse();
     }

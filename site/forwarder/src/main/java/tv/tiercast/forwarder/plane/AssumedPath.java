@@ -33,7 +33,9 @@ final class AssumedPath {
     private static double fedShare(UplinkPath path, int channel) {
         int lostPpm = 0;
         for (GroupLoss loss : path.getFeedLoss().getGroupsList()) {
-            lostPpm = loss.getChannel() == 0 || loss.getChannel() == channel ? Math.max(lostPpm, loss.getLossPpm()) : lostPpm;
+            lostPpm = loss.getChannel() == 0 || loss.getChannel() == channel
+                    ? Math.max(lostPpm, loss.getLossPpm())
+                    : lostPpm;
         }
         return 1 - lostPpm / 1e6;
     }

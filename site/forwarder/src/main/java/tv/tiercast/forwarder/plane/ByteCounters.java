@@ -1,10 +1,10 @@
 package tv.tiercast.forwarder.plane;
 
-import tv.tiercast.protocol.forwarder.UplinkPath;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
+import tv.tiercast.protocol.forwarder.UplinkPath;
 import tv.tiercast.protocol.ledger.SiteTiers;
 
 /** The default data plane, which carries no video: each open group counts bytes at its rate. */

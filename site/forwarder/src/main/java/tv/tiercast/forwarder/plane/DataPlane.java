@@ -1,6 +1,5 @@
 package tv.tiercast.forwarder.plane;
 
-import tv.tiercast.protocol.forwarder.UplinkPath;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLists;
@@ -17,6 +16,7 @@ import tv.tiercast.protocol.forwarder.LeftOut;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.forwarder.SavedSkews;
+import tv.tiercast.protocol.forwarder.UplinkPath;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.vitals.Concern;

@@ -1,8 +1,8 @@
 package tv.tiercast.checker.replay;
 
-import tv.tiercast.protocol.forwarder.UplinkPath;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.forwarder.UplinkPath;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.viewer.Answer;
 

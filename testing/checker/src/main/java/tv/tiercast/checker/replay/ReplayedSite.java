@@ -1,6 +1,5 @@
 package tv.tiercast.checker.replay;
 
-import tv.tiercast.protocol.forwarder.LinkCapacity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +16,7 @@ import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
 
 /** What is known of one site so far in a replay, and where its rules report. */
 public final class ReplayedSite {

@@ -46,7 +46,8 @@ final class InferenceRule implements PromiseRule {
                         Promise.FRESH,
                         null,
                         step.atUs(),
-                        "it cut early to an inferred " + budgetKbps + " kbit/s, though no packet had been lost for 5 s");
+                        "it cut early to an inferred " + budgetKbps
+                                + " kbit/s, though no packet had been lost for 5 s");
             }
         }
     }

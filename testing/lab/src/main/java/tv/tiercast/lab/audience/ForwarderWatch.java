@@ -1,11 +1,10 @@
 package tv.tiercast.lab.audience;
 
-import com.google.common.collect.TreeBasedTable;
-import com.google.common.collect.Table;
-import tv.tiercast.protocol.forwarder.UplinkPath;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -24,6 +23,7 @@ import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.protocol.forwarder.UplinkPath;
 import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.runtime.Address;

@@ -1,6 +1,5 @@
 package tv.tiercast.lab.audience;
 
-import tv.tiercast.protocol.forwarder.UplinkPath;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import tv.tiercast.lab.summary.DeliveryTable;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Holding;
+import tv.tiercast.protocol.forwarder.UplinkPath;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteTiers;

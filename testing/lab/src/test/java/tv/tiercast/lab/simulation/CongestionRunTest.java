@@ -1,10 +1,10 @@
 package tv.tiercast.lab.simulation;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.History;
@@ -66,12 +66,13 @@ class CongestionRunTest {
                 SimulatedRun.of(1, SCENARIO.formatted(durationS, event, fault)).history();
         NavigableMap<Double, Long> loads = new TreeMap<>();
         DeliveryTable table = new DeliveryTable();
-        history.parts().forEach(part -> history.readPart(part, seen -> {
-            if (seen.hasDelivery() && seen.getSite() == 0) {
-                table.apply(seen.getDelivery(), (viewer, before, after) -> {});
-                loads.put((seen.getAtUs() - history.window().getStartUs()) / 1e6, table.loadKbps());
-            }
-        }));
+        history.parts()
+                .forEach(part -> history.readPart(part, seen -> {
+                    if (seen.hasDelivery() && seen.getSite() == 0) {
+                        table.apply(seen.getDelivery(), (viewer, before, after) -> {});
+                        loads.put((seen.getAtUs() - history.window().getStartUs()) / 1e6, table.loadKbps());
+                    }
+                }));
         return loads;
     }
 }
