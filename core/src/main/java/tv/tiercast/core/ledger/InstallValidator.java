@@ -92,7 +92,7 @@ public final class InstallValidator {
     /** Whether the owner can do without this change, which no budget or catalog forces. */
     private static boolean isDispensable(Change change) {
         return switch (change.getReason()) {
-            case BUDGET, PRIORITY, CONSOLIDATION, CATALOG -> false;
+            case BUDGET, PRIORITY, CONSOLIDATION, CATALOG, TIER_DEAD, STREAMS_CHANGED -> false;
             default -> change.getKbps() > 0;
         };
     }
