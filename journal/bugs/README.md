@@ -193,6 +193,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [interrupted-renewal-wedges-keys](interrupted-renewal-wedges-keys.md): An interrupted renewal left a folder that no command could mend.
 - [invented-addresses-at-a-bridge](invented-addresses-at-a-bridge.md): Invented addresses at a site that steers video.
 - [invented-marks-revoke-restored-tokens](invented-marks-revoke-restored-tokens.md): One site could have a restored cluster revoke its tokens.
+- [java-update-stops-restarts](java-update-stops-restarts.md): After an update of Java, `up` could restart no node.
 - [jitter-never-raises](jitter-never-raises.md): Readings that wobbled kept a recovered site low, and later rises put off earlier ones.
 - [join-after-a-pause-ignores-report](join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
 - [join-beside-a-raise-overfills-a-line](join-beside-a-raise-overfills-a-line.md): A join and a neighbour's raise together overfilled their line.
@@ -573,6 +574,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [starved-controllers](starved-controllers.md): Starved controllers are slow, and agents made that worse.
 - [step-to-an-unplayable-tier](step-to-an-unplayable-tier.md): A viewer with sparse reports stayed below a tier that it cannot play.
 - [stop-after-restore-misses-a-machine](stop-after-restore-misses-a-machine.md): `enrolment stop` after a restore misses a machine.
+- [stop-leaves-unadopted-nodes](stop-leaves-unadopted-nodes.md): A stop soon after a restart left the nodes running.
 - [stopped-directory-raises-no-alarm](stopped-directory-raises-no-alarm.md): A stopped directory raised no alarm.
 - [stopped-viewer-watches-from-old-notes](stopped-viewer-watches-from-old-notes.md): A stopped viewer watched on from a relay's old notes.
 - [stopped-viewers-join-is-refused-afterwards](stopped-viewers-join-is-refused-afterwards.md): A new agent refused a join that a stopped viewer had been admitted by.

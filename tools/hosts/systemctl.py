@@ -65,6 +65,9 @@ class Service:
                 break
             time.sleep(0.05)
         main.wait()
+        if after := [word.removeprefix("-") if n == 0 else word.replace("$$", "$") for n, word in enumerate(self.words("ExecStopPost"))]:
+            status = str(main.returncode) if main.returncode >= 0 else signal.Signals(-main.returncode).name.removeprefix("SIG")
+            subprocess.run(self._confined(after), env={**environment, "EXIT_STATUS": status}, cwd="/", check=False)
         for folder in self.words("RuntimeDirectory"):
             shutil.rmtree(f"/run/{folder}")
         return main.returncode
@@ -86,6 +89,10 @@ class Service:
         return {key: value.strip("\"'") for key, _, value in (pair.partition("=") for pair in pairs)}
 
     def _command(self, environment: dict[str, str]) -> list[str]:
+        return self._confined([part for word in self.words("ExecStart")
+                               for part in (environment.get(word[1:], "").split() if word.startswith("$") else [word])])
+
+    def _confined(self, command: list[str]) -> list[str]:
         user = self.words("User")[0]
         capabilities = ",".join(["-all", *("+" + name.removeprefix("CAP_").lower() for name in self.words("AmbientCapabilities"))])
         mounts = [f"mount --bind /var/{under}/{name} /var/{under}/{name}"
@@ -94,9 +101,7 @@ class Service:
             mounts += [f"mount -t tmpfs -o {'rw' if self.words('PrivateTmp') else 'ro'} tmpfs /tmp", "mount -o remount,bind,ro /"]
         return ["unshare", "--mount", "sh", "-ec", "; ".join([*mounts, 'exec "$@"']), "sh",
                 "setpriv", f"--reuid={user}", f"--regid={user}", "--init-groups", f"--inh-caps={capabilities}",
-                f"--ambient-caps={capabilities}", *(["--no-new-privs"] if self.words("NoNewPrivileges") else []),
-                *(part for word in self.words("ExecStart")
-                  for part in (environment.get(word[1:], "").split() if word.startswith("$") else [word]))]
+                f"--ambient-caps={capabilities}", *(["--no-new-privs"] if self.words("NoNewPrivileges") else []), *command]
 
 
 def carry_out(verb: str, service: Service, flags: list[str]) -> int:

@@ -87,6 +87,18 @@ def try_the_unit(main: Machine, screen: Screen) -> None:
     screen.await_video()
 
 
+def stop_without_a_supervisor(stopped: Host, failed: Host) -> None:
+    stopped.run("systemctl restart tiercast-site; systemctl stop tiercast-site")
+    expect("a stop before Java has started stops the nodes", stopped.attempt("pgrep --list-full --full [-]Dtiercast.node=").stdout, "")
+    failed.run("echo 'misspelt: 1' >>/etc/tiercast/site.yaml; systemctl restart tiercast-site")
+    await_that("a wrong file fails the unit", lambda: failed.attempt("systemctl is-active tiercast-site").returncode != 0)
+    failed.run("dpkg --remove tiercast; test -d /var/lib/tiercast/keys -a -L /etc/systemd/system/multi-user.target.wants/tiercast-site.service")
+    expect("removing the package stops the nodes", failed.attempt("pgrep --list-full java").stdout, "")
+    for accounts in "userdel tiercast; groupadd -f tiercast", "usermod --gid nogroup tiercast; groupdel tiercast":
+        stopped.run(f"{accounts}; /var/lib/dpkg/info/tiercast.postinst configure")
+        expect(f"the package installs after '{accounts}'", "tiercast" in stopped.run("id --name --groups tiercast").split(), True)
+
+
 def fail_an_agent(operator: Host, machines: dict[str, Host]) -> None:
     Machine(machines["s0"]).renewed_by("kill -KILL $(cat /var/lib/tiercast/run/agent)")
     await_that("a standby takes over", lambda: ask(operator, "site 0")["agent"] == "b0:7500", 30)
@@ -116,8 +128,7 @@ def main() -> None:
         renew_under_load(operator, machines)
         fail_an_uplink(operator, machines)
         try_the_unit(Machine(machines["s2"]), screens[2])
-        machines["s2"].run("dpkg --remove tiercast; test -d /var/lib/tiercast/keys")
-        expect("removing the package stops the nodes", machines["s2"].attempt("pgrep --list-full java").stdout, "")
+        stop_without_a_supervisor(machines["s1"], machines["s2"])
     except BaseException:
         hosts.print_logs()
         raise

@@ -1,5 +1,6 @@
 package tv.tiercast.cli;
 
+import tv.tiercast.cli.up.DownCommand;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +71,7 @@ final class CommandGroups {
                             EnrolmentCommand.class,
                             InitCommand.class,
                             ControllerCommand.class,
-                            UpCommand.class,
+                            UpCommand.class, DownCommand.class,
                             AgentCommand.class,
                             ForwarderCommand.class,
                             RelayCommand.class,

@@ -41,7 +41,19 @@ public final class Main {
     }
 
     public static void main(String[] args) {
+        startProgramsWithoutTheJdksHelper();
         System.exit(commandLine(UnaryOperator.identity(), args).execute(args));
+    }
+
+    /**
+     * Java usually starts programs through a helper among its files, which refuses a running JVM once an update has replaced
+     * it. VFORK copies no page tables, but Java 25 deprecates it. See journal/bugs/java-update-stops-restarts.md.
+     */
+    private static void startProgramsWithoutTheJdksHelper() {
+        if (System.getProperty("os.name").equals("Linux")) {
+            System.getProperties()
+                    .putIfAbsent("jdk.lang.Process.launchMechanism", Runtime.version().feature() < 25 ? "VFORK" : "FORK");
+        }
     }
 
     public static CommandLine commandLine() {

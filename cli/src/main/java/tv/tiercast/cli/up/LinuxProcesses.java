@@ -1,5 +1,6 @@
 package tv.tiercast.cli.up;
 
+import java.nio.file.attribute.UserPrincipal;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -25,24 +26,26 @@ import tv.tiercast.cli.ReadyFile;
  * is and how it was started, so there is no record that a crash or a full disk could lose.
  */
 final class LinuxProcesses implements NodeProcesses {
-    private final Path home;
     private final Path runFolder;
     private final HeapShares heaps;
     private final long capabilities;
     private final String label;
     private final IntSupplier enrolledSite;
 
-    LinuxProcesses(Path home, Path runFolder, HeapShares heaps, IntSupplier enrolledSite) throws IOException {
+    LinuxProcesses(Path runFolder, HeapShares heaps, IntSupplier enrolledSite) throws IOException {
         this.enrolledSite = enrolledSite;
-        this.home = home;
         this.runFolder = runFolder;
         this.heaps = heaps;
         this.capabilities = OwnProcess.capabilities();
         this.label = "-Dtiercast.node=" + digest(runFolder.toRealPath()) + "/";
     }
 
-    static String launcherIn(Path home) {
-        return home.resolve("bin/tiercast").toString();
+    static String launcher() {
+        return home().resolve("bin/tiercast").toString();
+    }
+
+    private static Path home() {
+        return Path.of(System.getProperty("tiercast.home"));
     }
 
     @Override
@@ -66,7 +69,7 @@ final class LinuxProcesses implements NodeProcesses {
     @Override
     public Running start(NodeLaunch launch) throws IOException {
         List<String> words = new ArrayList<>(Capability.prefixForOnly(launch.kind().needs, capabilities));
-        words.addAll(List.of("setsid", launcherIn(home)));
+        words.addAll(List.of("setsid", launcher()));
         words.addAll(launch.arguments());
         ProcessBuilder builder = new ProcessBuilder(words).inheritIO().redirectInput(new File("/dev/null"));
         String fingerprint = fingerprint(launch) + siteMark();
@@ -83,7 +86,7 @@ final class LinuxProcesses implements NodeProcesses {
     private String fingerprint(NodeLaunch launch) {
         Stream<File> build = Stream.of("lib", "conf")
                 .flatMap(folder ->
-                        Stream.ofNullable(home.resolve(folder).toFile().listFiles()))
+                        Stream.ofNullable(home().resolve(folder).toFile().listFiles()))
                 .flatMap(Stream::of);
         List<String> files = Stream.concat(build, launch.namedFiles())
                 .map(file -> file + " " + file.length() + " " + file.lastModified())
@@ -105,11 +108,11 @@ final class LinuxProcesses implements NodeProcesses {
                 Hashing.sha256().hashString(text.toString(), UTF_8).asLong());
     }
 
-    /** Empty for another user's process, which could bear any label. */
-    private static String ownCommandLine(ProcessHandle process) {
+    /** Empty for a stranger's process, which could bear any label. Root stops the nodes of the folder's owner. */
+    private String ownCommandLine(ProcessHandle process) {
         try {
-            boolean own =
-                    Files.getOwner(Path.of("/proc/" + process.pid())).equals(Files.getOwner(Path.of("/proc/self")));
+            UserPrincipal user = Files.getOwner(Path.of("/proc/" + process.pid()));
+            boolean own = user.equals(Files.getOwner(Path.of("/proc/self"))) || user.equals(Files.getOwner(runFolder));
             return own ? read(process, "cmdline") : "";
         } catch (IOException ended) {
             return "";

@@ -12,6 +12,8 @@ import tv.tiercast.runtime.Address;
 
 /** What {@code tiercast up} reads. It fills in how the nodes find their keys and each other. */
 final class SiteFile {
+    static final String USUAL_FOLDER = "/var/lib/tiercast";
+
     private static final String STANDBY_FOR = "standby_for";
     private static final int AGENT_PORT = 7500;
     private static final int FORWARDER_PORT = 7600;
@@ -41,7 +43,7 @@ final class SiteFile {
     }
 
     Path folder() {
-        return root.get("folder").map(YamlValue::path).orElse(Path.of("/var/lib/tiercast"));
+        return root.get("folder").map(YamlValue::path).orElse(Path.of(USUAL_FOLDER));
     }
 
     Path keys() {

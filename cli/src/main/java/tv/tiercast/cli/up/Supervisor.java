@@ -1,5 +1,7 @@
 package tv.tiercast.cli.up;
 
+import com.google.common.collect.Lists;
+import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,24 +33,32 @@ final class Supervisor {
     /** A switch forgets a join after 260 s. */
     private static final long REJOIN_EVERY_MS = 60_000;
 
-    private final Supplier<List<NodeLaunch>> launches;
     private final NodeProcesses processes;
     private final List<Slot> slots = new ArrayList<>();
 
     /** When each process that has been asked to stop will be killed. */
     private final Map<Running, Long> killsMs = new HashMap<>();
 
+    /** What an earlier supervisor left running, until it is adopted. */
+    private final Map<String, Running> left;
+
+    private Supplier<List<NodeLaunch>> launches = List::of;
     private long rejoinMs;
     private boolean stopping;
 
-    /** {@code launches} always names the same nodes. A change of their flags waits for their next start. */
-    Supervisor(Supplier<List<NodeLaunch>> launches, NodeProcesses processes, long nowMs) {
-        this.launches = launches;
+    /** It can stop the nodes from now on, though enrolment has yet to say how they are started. */
+    Supervisor(NodeProcesses processes) {
         this.processes = processes;
+        this.left = new HashMap<>(processes.left());
+    }
+
+    /** {@code launches} always names the same nodes. A change of their flags waits for their next start. */
+    synchronized void adopt(Supplier<List<NodeLaunch>> launches, long nowMs) {
+        this.launches = launches;
         this.rejoinMs = nowMs + REJOIN_EVERY_MS;
-        Map<String, Running> left = new HashMap<>(processes.left());
         launches.get().forEach(launch -> slots.add(new Slot(launch, left.remove(launch.name()), nowMs)));
         left.values().forEach(unwanted -> end(unwanted, "as the file does not name it", nowMs));
+        left.clear();
     }
 
     /** Call it several times a second. Returns whether every node is ready and up to date. */
@@ -71,11 +81,17 @@ final class Supervisor {
     synchronized boolean stop(long nowMs) {
         stopping = true;
         killOverdue(nowMs);
-        for (int i = slots.size() - 1; i >= 0; i--) {
-            Slot slot = slots.get(i);
-            if (slot.process != null && slot.process.isAlive() && (!slot.isForwarder() || killsMs.isEmpty())) {
-                end(slot.process, "with the site", nowMs);
+        Map<String, Running> nodes = new LinkedHashMap<>(left);
+        for (Slot slot : Lists.reverse(slots)) {
+            if (slot.process != null) {
+                nodes.put(slot.launch.name(), slot.process);
             }
+        }
+        nodes.values().removeIf(node -> !node.isAlive());
+        Running forwarder = nodes.remove(NodeKind.FORWARDER.word());
+        nodes.values().forEach(node -> end(node, "with the site", nowMs));
+        if (forwarder != null && killsMs.isEmpty()) {
+            end(forwarder, "with the site", nowMs);
         }
         return killsMs.isEmpty();
     }

@@ -35,12 +35,11 @@ import tv.tiercast.runtime.OperationFailedException;
             "Runs all the nodes of a site's machine from one file, enrols it, and restarts a node that ends.",
             "",
             "SIGTERM or Ctrl-C stops the nodes too. They outlive any other end of this command, such as SIGHUP. The next"
-                    + " one adopts them, and replaces in turn those whose settings or build have changed."
+                    + " one adopts them, and replaces in turn those whose settings or build have changed. 'tiercast down' stops them meanwhile."
         })
 public final class UpCommand implements Callable<Integer> {
     private static final int NOT_ENROLLED = -1;
     private static final Logger LOG = LoggerFactory.getLogger(UpCommand.class);
-    private static final Duration TURN = Duration.ofMillis(50);
     /** A machine that has keys starts its nodes after this long, though no controller has answered. */
     private static final Duration WAIT_FOR_NEW_KEYS = Duration.ofSeconds(4);
 
@@ -75,31 +74,23 @@ public final class UpCommand implements Callable<Integer> {
         if (!System.getProperty("os.name").equals("Linux")) {
             throw new BadInputException("up needs Linux");
         }
-        Path home = Path.of(System.getProperty("tiercast.home"));
         OwnProcess.skipHooksOnHangUp();
         OwnProcess.keepOnly(
                 planned.stream().flatMap(node -> node.kind().needs.stream()).collect(Collectors.toSet()),
-                made(file.folder()),
-                List.of(LinuxProcesses.launcherIn(home), "up", "--", path.toString()));
-        Path run = made(file.folder().resolve("run"));
-        try (FileChannel lock =
-                FileChannel.open(run.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            if (lock.tryLock() == null) {
-                throw new OperationFailedException("another 'tiercast up' is using " + file.folder());
+                RunFolder.made(file.folder()),
+                List.of(LinuxProcesses.launcher(), "up", "--", path.toString()));
+        try (RunFolder run = new RunFolder(file.folder())) {
+            Supervisor supervisor = new Supervisor(run.processes(shareMemory(planned), enrolledSite::get));
+            Thread stop = new Thread(() -> run.stop(supervisor));
+            Runtime.getRuntime().addShutdownHook(stop);
+            try {
+                Supplier<List<Address>> controllers = enrol(file);
+                supervise(supervisor, () -> file.launches(controllers.get()), run.ready());
+            } finally {
+                Runtime.getRuntime().removeShutdownHook(stop); // a fault here must not stop the nodes
             }
-            Path ready = run.resolve("site");
-            Files.deleteIfExists(ready);
-            Supplier<List<Address>> controllers = enrol(file);
-            supervise(
-                    () -> file.launches(controllers.get()),
-                    new LinuxProcesses(home, run, shareMemory(planned), enrolledSite::get),
-                    ready);
         }
         return 0;
-    }
-
-    private static Path made(Path folder) throws IOException {
-        return Files.isDirectory(folder) ? folder : Files.createDirectories(folder);
     }
 
     /** Gets keys if there is a new token, has enrolled ones renewed from now on, and returns the controllers' site ports. */
@@ -147,37 +138,22 @@ public final class UpCommand implements Callable<Integer> {
         return heaps;
     }
 
-    private void supervise(Supplier<List<NodeLaunch>> nodes, NodeProcesses processes, Path ready) {
-        Supervisor supervisor = new Supervisor(nodes, processes, nowMs());
-        Thread stop = new Thread(() -> {
-            while (!supervisor.stop(nowMs())) {
-                Uninterruptibles.sleepUninterruptibly(TURN);
+    private void supervise(Supervisor supervisor, Supplier<List<NodeLaunch>> nodes, Path ready) {
+        supervisor.adopt(nodes, RunFolder.nowMs());
+        boolean noted = false;
+        for (boolean wasReady = false; ; Uninterruptibles.sleepUninterruptibly(RunFolder.TURN)) {
+            boolean isReady = supervisor.tend(RunFolder.nowMs());
+            noted = isReady && (noted || ReadyFile.write(ready));
+            if (isReady && !wasReady) {
+                spec.commandLine()
+                        .getOut()
+                        .println(nodes.get().stream()
+                                .map(NodeLaunch::name)
+                                .collect(Collectors.joining(", ", "site ready: ", "")));
+            } else if (wasReady && !isReady) {
+                ready.toFile().delete();
             }
-            ready.toFile().delete();
-        });
-        Runtime.getRuntime().addShutdownHook(stop);
-        try {
-            boolean noted = false;
-            for (boolean wasReady = false; ; Uninterruptibles.sleepUninterruptibly(TURN)) {
-                boolean isReady = supervisor.tend(nowMs());
-                noted = isReady && (noted || ReadyFile.write(ready));
-                if (isReady && !wasReady) {
-                    spec.commandLine()
-                            .getOut()
-                            .println(nodes.get().stream()
-                                    .map(NodeLaunch::name)
-                                    .collect(Collectors.joining(", ", "site ready: ", "")));
-                } else if (wasReady && !isReady) {
-                    ready.toFile().delete();
-                }
-                wasReady = isReady;
-            }
-        } finally {
-            Runtime.getRuntime().removeShutdownHook(stop); // a fault here must not stop the nodes
+            wasReady = isReady;
         }
-    }
-
-    private static long nowMs() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 }

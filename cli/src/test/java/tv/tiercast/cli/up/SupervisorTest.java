@@ -126,6 +126,17 @@ class SupervisorTest implements NodeProcesses {
         assertThat(left()).isEmpty();
     }
 
+    @Test
+    void aStopBeforeTheNodesAreAdoptedStopsThemAllTheSame() {
+        pass(5_000);
+        Supervisor enrolling = new Supervisor(this);
+        assertThat(enrolling.stop(nowMs)).isFalse();
+        assertThat(left()).containsOnlyKeys("forwarder");
+        assertThat(enrolling.stop(nowMs)).isFalse();
+        assertThat(enrolling.stop(nowMs)).isTrue();
+        assertThat(left()).isEmpty();
+    }
+
     private void upgrade() {
         pass(5_000);
         build++;
@@ -133,13 +144,14 @@ class SupervisorTest implements NodeProcesses {
     }
 
     private Supervisor supervise(NodeKind... kinds) {
-        return new Supervisor(
+        Supervisor next = new Supervisor(this);
+        next.adopt(
                 () -> Stream.of(kinds)
                         .flatMap(
                                 kind -> kind.processNames().stream().map(name -> new NodeLaunch(name, kind, flags, "")))
                         .toList(),
-                this,
                 nowMs);
+        return next;
     }
 
     private boolean pass(long ms) {

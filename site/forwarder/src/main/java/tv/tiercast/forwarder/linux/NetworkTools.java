@@ -24,7 +24,7 @@ final class NetworkTools {
             }
         } catch (IOException e) {
             throw new OperationFailedException(
-                    "cannot run " + command[0] + "; install it with 'apt install " + debianPackage + "'", e);
+                    "cannot run " + command[0] + ", of the package " + debianPackage + ": " + e.getMessage(), e);
         }
     }
 }
