@@ -218,6 +218,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [late-report-at-a-proxy-lowers-its-player](late-report-at-a-proxy-lowers-its-player.md): A report that had waited at a proxy lowered its player.
 - [late-reporter-never-lowered](late-reporter-never-lowered.md): A viewer whose reports were 1.2 s late stopped being measured.
 - [late-site-removes-a-watched-channel](late-site-removes-a-watched-channel.md): A late site's hand-back removes a confirmed, watched channel.
+- [late-unnumbered-call-undoes-a-cut](late-unnumbered-call-undoes-a-cut.md): A late budget call without a sequence undid a confirmed cut.
 - [late-web-call-undoes-a-newer-one](late-web-call-undoes-a-newer-one.md): A web call that TCP delivers late undoes a newer request.
 - [late-web-report-raises](late-web-report-raises.md): An undated web report raised a viewer, however late it came.
 - [later-restore-revokes-kept-token](later-restore-revokes-kept-token.md): A token that one restore kept was revoked by the next.

@@ -146,6 +146,7 @@ public final class ApiServer implements AutoCloseable {
         config.jetty.addConnector(listener::connector);
         config.routes.before(
                 http -> http.header("Cache-Control", "no-store").header("X-Content-Type-Options", "nosniff"));
+        config.routes.after(HttpsListener::onAnswer);
         for (Route<?, ?> route : routes) {
             config.routes.addHttpHandler(
                     HandlerType.findOrCreate(route.endpoint().method()),

@@ -1,5 +1,10 @@
 package tv.tiercast.api.server;
 
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import org.eclipse.jetty.io.ManagedSelector;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
+import org.eclipse.jetty.util.thread.Scheduler;
 import io.javalin.http.Context;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -27,6 +32,15 @@ final class HttpsListener {
     private static final Logger LOG = LoggerFactory.getLogger(HttpsListener.class);
     private static final int IDLE_TIMEOUT_MS = 30_000;
 
+    private static final class TimedSocket extends SocketChannelEndPoint {
+        /** Its opening, or its last answer. */
+        volatile long idleSinceNanos = System.nanoTime();
+
+        TimedSocket(SocketChannel channel, ManagedSelector selector, SelectionKey key, Scheduler scheduler) {
+            super(channel, selector, key, scheduler);
+        }
+    }
+
     private final Credentials credentials;
     private final Address address;
     private final SslContextFactory.Server tls = new SslContextFactory.Server();
@@ -51,6 +65,14 @@ final class HttpsListener {
         ServerConnector connector =
                 new ServerConnector(server, 1, 1, loopback ? new DetectorConnectionFactory(secure) : secure, http) {
                     @Override
+                    protected SocketChannelEndPoint newEndPoint(
+                            SocketChannel channel, ManagedSelector selector, SelectionKey key) {
+                        TimedSocket socket = new TimedSocket(channel, selector, key, getScheduler());
+                        socket.setIdleTimeout(getIdleTimeout());
+                        return socket;
+                    }
+
+                    @Override
                     protected void onEndPointOpened(EndPoint socket) {
                         super.onEndPointOpened(socket);
                         connections.onOpened(socket, hostOf(socket));
@@ -71,6 +93,24 @@ final class HttpsListener {
 
     /** Puts this request's connection beyond the reach of callers without a token. */
     void onToken(Context http, String token) {
+        EndPoint socket = socketOf(http);
+        connections.onToken(socket, hostOf(socket), token);
+        if (!socket.isOpen()) {
+            connections.onClosed(socket);
+        }
+    }
+
+    /** Call it before each answer is written. */
+    static void onAnswer(Context http) {
+        socketOf(http).idleSinceNanos = System.nanoTime();
+    }
+
+    /** The request was not sent before this, however long the network has held it. */
+    static long idleSinceNanos(Context http) {
+        return socketOf(http).idleSinceNanos;
+    }
+
+    private static TimedSocket socketOf(Context http) {
         EndPoint socket = ServletContextRequest.getServletContextRequest(http.req())
                 .getConnectionMetaData()
                 .getConnection()
@@ -78,10 +118,7 @@ final class HttpsListener {
         while (socket instanceof EndPoint.Wrapper secured) {
             socket = secured.unwrap();
         }
-        connections.onToken(socket, hostOf(socket), token);
-        if (!socket.isOpen()) {
-            connections.onClosed(socket);
-        }
+        return (TimedSocket) socket;
     }
 
     private static Object hostOf(EndPoint socket) {

@@ -1,5 +1,7 @@
 package tv.tiercast.api.server;
 
+import tv.tiercast.controller.operator.CallSender;
+import java.util.concurrent.TimeUnit;
 import io.javalin.http.Context;
 import java.io.IOException;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
@@ -10,11 +12,12 @@ import org.eclipse.jetty.util.BufferUtil;
  * Tells whether anybody still waits for a call whose body has been read. A caller that gives up closes its connection,
  * but a proxy or the network may keep that from us, so one that has waited through a pause counts as gone too.
  */
-final class OpenCall implements AutoCloseable {
+final class OpenCall implements CallSender, AutoCloseable {
     private final Context http;
     private final PauseWatch pauses;
     private final Connection connection;
     private final long readNanos;
+    private final long sentFromNanos;
     private boolean over;
     private boolean readAhead;
 
@@ -24,9 +27,16 @@ final class OpenCall implements AutoCloseable {
         ServletContextRequest request = ServletContextRequest.getServletContextRequest(http.req());
         connection = request.getConnectionMetaData().getConnection();
         readNanos = request.getBeginNanoTime();
+        sentFromNanos = HttpsListener.idleSinceNanos(http);
     }
 
-    synchronized boolean isGivenUp() {
+    @Override
+    public long ageMs() {
+        return Math.max(1, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentFromNanos));
+    }
+
+    @Override
+    public synchronized boolean gaveUp() {
         over = over || pauses.heldUp(readNanos) || hasHungUp();
         return over;
     }

@@ -48,7 +48,7 @@ record Route<Q extends Message, A extends Message>(
             return settings.answer(needed, () -> {
                 authorize.accept(needed);
                 try (OpenCall open = new OpenCall(http, pauses)) {
-                    return Caller.serve(open::isGivenUp, () -> handler.apply(request, who));
+                    return Caller.serve(open, () -> handler.apply(request, who));
                 }
             });
         });

@@ -210,7 +210,7 @@ public final class BudgetCalls {
                 .filter(each -> each.getDeclaration().hasStart())
                 .map(SiteDeclaration::getSite)
                 .collect(Collectors.toSet());
-        for (DeclarationOutcome answer : Backend.await(backend.operator().declare(declarations, Caller.gaveUp()))) {
+        for (DeclarationOutcome answer : Backend.await(backend.operator().declare(declarations, Caller.sender()))) {
             BudgetOutcome.Builder outcome = requireNonNull(outcomes.get(answer.getSite())).toBuilder()
                     .setState(state(answer.getState(), planned.contains(answer.getSite())))
                     .setVersion(answer.getVersion())

@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.controller.operator.CallSender;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -8,26 +9,26 @@ import java.util.function.Supplier;
  * would undo. So a change looks here each time that it is about to be proposed.
  */
 public final class Caller {
-    private static final ThreadLocal<BooleanSupplier> GAVE_UP = ThreadLocal.withInitial(() -> () -> false);
+    private static final ThreadLocal<CallSender> SENDER = ThreadLocal.withInitial(() -> CallSender.AT_HAND);
 
     private Caller() {}
 
-    public static <T> T serve(BooleanSupplier gaveUp, Supplier<T> call) {
-        GAVE_UP.set(gaveUp);
+    public static <T> T serve(CallSender sender, Supplier<T> call) {
+        SENDER.set(sender);
         try {
             return call.get();
         } finally {
-            GAVE_UP.remove();
+            SENDER.remove();
         }
     }
 
     /** Any thread may ask it, at any time. */
-    static BooleanSupplier gaveUp() {
-        return GAVE_UP.get();
+    static CallSender sender() {
+        return SENDER.get();
     }
 
     static void requireWaiting() {
-        if (gaveUp().getAsBoolean()) {
+        if (sender().gaveUp()) {
             throw ApiException.unanswerable("this call waited while the controller was paused, or its connection was"
                     + " closed, so it may be out of date. Nothing was changed; repeat it if it still holds");
         }

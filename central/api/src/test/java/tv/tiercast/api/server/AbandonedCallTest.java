@@ -1,5 +1,7 @@
 package tv.tiercast.api.server;
 
+import java.io.DataInputStream;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -97,6 +99,58 @@ class AbandonedCallTest {
                     .startsWith("HTTP/1.1 200")
                     .doesNotContain("HTTP/1.1 4");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "budgets | 'budgets': [{'site': 2, 'kbps': 4000}] | 'budgets': [{'site': 2, 'kbps': 9000}] | superseded",
+                "budgets | 'budgets': [{'site': 2, 'kbps': 4000}] | 'budgets': [{'site': 2, 'withdraw': true}] | superseded",
+                "budgets | 'budgets': [{'site': 2, 'kbps': 4000}] | 'expires_in_s': 9, 'budgets': [{'site': 2, 'kbps': 4000}] | superseded",
+                "budgets | 'budgets': [{'site': 2, 'kbps': 4000}] | 'budgets': [{'site': 2, 'kbps': 3000}] | pending",
+                "link-readings | 'readings': [{'site': 2, 'down': true}] | 'readings': [{'site': 2, 'uplink_kbps': 9000}] | superseded"
+            },
+            quoteCharacter = '`')
+    void aHeldUpCallWithoutASequenceEasesNoCutThatHasPassedItUntilItIsSentAgain(
+            String path, String cut, String held, String state) throws Exception {
+        byte[] late = request("POST /v1/" + path, "{" + held.replace('\'', '"') + "}");
+        try (Socket plain = new HeldSocket(cluster.members.get(1).apiAddress())) {
+            exchange(plain, request("GET /v1/whoami", ""));
+            plain.getOutputStream().write(late, 0, 1);
+            // The second is later than the held call by more than any delay between the controllers.
+            for (int twice = 0; twice < 2; twice++) {
+                long beganMs = System.currentTimeMillis();
+                assertThat(cluster.call("POST", "/v1/" + path, "{" + cut + "}").body()).contains("pending");
+                ThreeControllers.await(() -> System.currentTimeMillis() > beganMs + 500);
+            }
+
+            assertThat(exchange(plain, Arrays.copyOfRange(late, 1, late.length))).contains(state);
+            assertThat(exchange(plain, late)).contains("pending");
+        }
+    }
+
+    @Test
+    void aPlainCallerIsNeverTakenForALateOne() throws Exception {
+        try (Socket kept = new HeldSocket(cluster.members.get(0).apiAddress())) {
+            for (int kbps = 1000; kbps < 1030; kbps++) {
+                byte[] raise = request("POST /v1/budgets", "{\"budgets\": [{\"site\": 1, \"kbps\": " + kbps + "}]}");
+                try (Socket fresh = new HeldSocket(cluster.members.get(kbps % 3).apiAddress())) {
+                    assertThat(exchange(kbps < 1015 ? kept : fresh, raise)).contains("pending");
+                }
+            }
+        }
+    }
+
+    /** Returns the answer's body. */
+    private static String exchange(Socket socket, byte[] request) throws IOException {
+        socket.getOutputStream().write(request);
+        StringBuilder head = new StringBuilder();
+        while (head.indexOf("\r\n\r\n") < 0) {
+            head.append((char) new DataInputStream(socket.getInputStream()).readByte());
+        }
+        int length = Integer.parseInt(head.toString().replaceAll("(?s).*Content-Length: (\\d+).*", "$1"));
+        return new String(socket.getInputStream().readNBytes(length), UTF_8);
     }
 
     private static byte[] request(String call, String body, String... headers) {

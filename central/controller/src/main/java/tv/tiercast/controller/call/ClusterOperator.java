@@ -1,5 +1,6 @@
 package tv.tiercast.controller.call;
 
+import tv.tiercast.controller.operator.CallSender;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
@@ -134,9 +135,9 @@ public final class ClusterOperator implements Operator {
 
     @Override
     public CompletableFuture<List<DeclarationOutcome>> declare(
-            List<SiteDeclaration> declarations, BooleanSupplier gaveUp) {
+            List<SiteDeclaration> declarations, CallSender sender) {
         List<SiteDeclaration> copy = List.copyOf(declarations);
-        return call((now, result) -> now.declares.start(nextCall++, copy, gaveUp, result));
+        return call((now, result) -> now.declares.start(nextCall++, copy, sender, result));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.call;
 
+import tv.tiercast.controller.operator.CallSender;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -35,12 +36,12 @@ public final class DeclareCalls {
     private static final class Call {
         final List<OpenDeclaration> parts = new ArrayList<>();
         final CompletableFuture<List<DeclarationOutcome>> result;
-        final BooleanSupplier gaveUp;
+        final CallSender sender;
         int unanswered;
         int sends;
 
-        Call(BooleanSupplier gaveUp, CompletableFuture<List<DeclarationOutcome>> result) {
-            this.gaveUp = gaveUp;
+        Call(CallSender sender, CompletableFuture<List<DeclarationOutcome>> result) {
+            this.sender = sender;
             this.result = result;
         }
     }
@@ -60,14 +61,14 @@ public final class DeclareCalls {
     public void start(
             long id,
             List<SiteDeclaration> declarations,
-            BooleanSupplier gaveUp,
+            CallSender sender,
             CompletableFuture<List<DeclarationOutcome>> result) {
         if (openDeclarations + declarations.size() > MAX_OPEN_DECLARATIONS) {
             result.completeExceptionally(new OperationFailedException(
                     "this controller has room for " + MAX_OPEN_DECLARATIONS + " declarations at a time"));
             return;
         }
-        Call call = new Call(gaveUp, result);
+        Call call = new Call(sender, result);
         for (SiteDeclaration declaration : declarations) {
             OpenDeclaration part = new OpenDeclaration(declaration, call.parts.size(), declarations.size());
             call.parts.add(part);
@@ -109,8 +110,8 @@ public final class DeclareCalls {
         }
         renumbered.forEach((id, parts) -> {
             Call call = calls.get(id);
-            if (call != null && !call.gaveUp.getAsBoolean()) {
-                send(id, parts);
+            if (call != null && !call.sender.gaveUp()) {
+                send(id, call, parts);
             }
         });
         passedBack.forEach((origin, items) -> node.peers()
@@ -127,21 +128,22 @@ public final class DeclareCalls {
         }
         List<OpenDeclaration> open =
                 call.parts.stream().filter(part -> part.outcome() == null).toList();
-        if (open.isEmpty() || call.sends++ == MAX_SENDS || call.gaveUp.getAsBoolean()) {
+        if (open.isEmpty() || call.sends++ == MAX_SENDS || call.sender.gaveUp()) {
             open.forEach(part -> part.fail(State.UNKNOWN, "no controller that leads this site answered in time"));
             finish(id, call);
         } else {
-            send(id, open);
+            send(id, call, open);
             loop.schedule(REPEAT_MS, MILLISECONDS, () -> repeat(id));
         }
     }
 
-    private void send(long id, List<OpenDeclaration> parts) {
+    private void send(long id, Call call, List<OpenDeclaration> parts) {
+        long ageMs = call.sender.ageMs();
         ClusterView fleet = node.fleet();
         Map<Integer, Declare.Builder> byShard = new TreeMap<>();
         for (OpenDeclaration part : parts) {
             byShard.computeIfAbsent(fleet.shardOf(part.site()), unused -> Declare.newBuilder())
-                    .addItems(part.item());
+                    .addItems(part.item(ageMs));
         }
         byShard.forEach((shard, declare) -> {
             fleet.replicasOf(shard).stream()

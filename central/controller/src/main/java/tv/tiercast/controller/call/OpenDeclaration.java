@@ -1,5 +1,6 @@
 package tv.tiercast.controller.call;
 
+import tv.tiercast.core.ledger.PlannedBudgets;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
@@ -11,10 +12,13 @@ import tv.tiercast.protocol.ledger.Declaration;
 /**
  * One site's part of a call. One without a sequence is numbered from the site's ledger, and not by any clock: it asks for the
  * source's first turn, and when a replica says that this is taken, for the turn after the newest. Each try has a fixed
- * number, so a late copy of it is as harmless as that of any other declaration.
+ * number, so a late copy of it is as harmless as that of any other declaration. One that the network may have
+ * held up while its source made another takes no turn that would ease that.
  */
 final class OpenDeclaration {
     private static final int MAX_TRIES = 1_000;
+    private static final String LATE = "its source has made a stricter call since this one's connection was last used,"
+            + " so this one may be the older. Send it again if it still holds";
 
     private final SiteDeclaration.Builder asked;
     private final int callSize;
@@ -43,11 +47,11 @@ final class OpenDeclaration {
     }
 
     /** Each try has a position of its own, and all are the same modulo the call's size. */
-    Declare.Item item() {
+    Declare.Item item(long ageMs) {
         return Declare.Item.newBuilder()
                 .setPosition(position)
                 .setDeclaration(asked)
-                .setUnnumbered(unnumbered)
+                .setUnnumbered(unnumbered).setAgeMs(unnumbered ? ageMs : 0)
                 .build();
     }
 
@@ -65,8 +69,26 @@ final class OpenDeclaration {
             outcome = answer;
             return;
         }
+        if (answer.getMayPredateNewest() && eases(asked.getDeclaration(), answer.getNewest())) {
+            outcome = answer.toBuilder().setError(LATE).build();
+            return;
+        }
         position += callSize;
         asked.setDeclaration(Budgets.after(answer.getNewest(), asked.getDeclaration()));
+    }
+
+    /** A doubtful call that cuts deeper is taken, since it may well be new, and the link may need it. */
+    private static boolean eases(Declaration next, Declaration standing) {
+        return !PlannedBudgets.isOver(standing)
+                && (next.getWithdrawn()
+                        || next.hasStart()
+                        || standing.hasStart()
+                        || next.getKbps() > standing.getKbps()
+                        || endMs(next) < endMs(standing));
+    }
+
+    private static long endMs(Declaration declaration) {
+        return declaration.getExpiresWallMs() == 0 ? Long.MAX_VALUE : declaration.getExpiresWallMs();
     }
 
     void fail(State state, String error) {

@@ -28,14 +28,14 @@ public interface Operator {
      * Declares or withdraws budgets. Repeating a call, here or at another controller, is harmless. A declaration with
      * no sequence takes the turn after its source's newest, so repeating that one declares it anew.
      *
-     * @param gaveUp once it holds, nothing more is sent, and what is still open is answered {@code UNKNOWN}
+     * @param sender once it has given up, nothing more is sent, and what is still open is answered {@code UNKNOWN}
      * @return one outcome per declaration, in order
      */
-    CompletableFuture<List<DeclarationOutcome>> declare(List<SiteDeclaration> declarations, BooleanSupplier gaveUp);
+    CompletableFuture<List<DeclarationOutcome>> declare(List<SiteDeclaration> declarations, CallSender sender);
 
     /** For a caller that waits for the answer. */
     default CompletableFuture<List<DeclarationOutcome>> declare(List<SiteDeclaration> declarations) {
-        return declare(declarations, () -> false);
+        return declare(declarations, CallSender.AT_HAND);
     }
 
     /** The {@code expires_wall_ms} for a declaration that must last this long, even if one clock is wrong. */

@@ -1,5 +1,7 @@
 package tv.tiercast.controller.site;
 
+import java.util.Map;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -42,8 +44,13 @@ final class HeldDeclarations {
         long heardAtMs;
         long committedAtMs;
         long revision;
+        final long firstHeardMs;
 
-        Held(long call, Declare.Item item, Declaration declaration) {
+        /** Its caller sent it no earlier than this. */
+        long sentFromMs = Long.MAX_VALUE;
+
+        Held(long call, Declare.Item item, Declaration declaration, long nowMs) {
+            this.firstHeardMs = nowMs;
             this.call = call;
             this.position = item.getPosition();
             this.declaration = declaration;
@@ -55,11 +62,16 @@ final class HeldDeclarations {
             caller = from;
             origin = item.hasOrigin() ? OptionalInt.of(item.getOrigin()) : OptionalInt.empty();
             heardAtMs = nowMs;
+            sentFromMs = item.getAgeMs() == 0 ? sentFromMs : Math.min(sentFromMs, nowMs - item.getAgeMs());
             awaitsProof = false;
         }
     }
 
     private final List<Held> held = new ArrayList<>();
+
+    /** By source, the last that this replica has seen committed. */
+    private final Map<String, Held> taken = new HashMap<>();
+
     private final SiteRevisions site;
     private final SiteHost host;
 
@@ -77,7 +89,7 @@ final class HeldDeclarations {
             }
         }
         if (held.size() < MAX_HELD) {
-            Held added = new Held(call, item, timed(item.getDeclaration().getDeclaration()));
+            Held added = new Held(call, item, timed(item.getDeclaration().getDeclaration()), nowMs);
             added.onHeard(caller, item, nowMs);
             held.add(added);
         }
@@ -127,6 +139,7 @@ final class HeldDeclarations {
             Declaration newest = Budgets.find(site.committed(), one.declaration.getSource());
             if (one.unnumbered && newest != null) {
                 outcome.setNewest(newest).setTookEffect(one.revision != 0 || isSameCall(newest, one.declaration));
+                outcome.setMayPredateNewest(one.sentFromMs < madeByMs(newest));
             }
             site.describe(outcome, one.revision);
             DeclareAnswers.Item.Builder answer = DeclareAnswers.Item.newBuilder()
@@ -162,6 +175,10 @@ final class HeldDeclarations {
         if (one.revision == 0) {
             one.revision = site.revision();
             one.committedAtMs = host.nowMs();
+            if (isSameCall(committed, one.declaration)) {
+                taken.keySet().removeIf(source -> Budgets.find(budget, source) == null);
+                taken.merge(committed.getSource(), one, (known, copy) -> isSameCall(known.declaration, committed) ? known : copy);
+            }
         }
         if (!isSameCall(committed, one.declaration) && !isProven(one)) {
             return null;
@@ -174,6 +191,18 @@ final class HeldDeclarations {
         // A site that has not reported may hold something to withdraw that our log lacks.
         boolean foundNothing = committed.getFoundNothing() && !site.isUnreported();
         return host.isLeading() && hopeless ? outcome(State.PENDING).setNothingToWithdraw(foundNothing) : null;
+    }
+
+    /**
+     * When a committed call came, on this replica's clock. That is before its answer, so a caller that has waited for the
+     * answer is never in doubt. A replica that did not hear it has only the time of day to go by.
+     */
+    private long madeByMs(Declaration committed) {
+        Held heard = taken.get(committed.getSource());
+        if (heard != null && isSameCall(heard.declaration, committed)) {
+            return heard.firstHeardMs;
+        }
+        return host.nowMs() - Math.max(0, host.node().clock().likeliestMs() - committed.getMadeWallMs()) - CLOCK_SLACK_MS;
     }
 
     /** Whether this replica has all that was committed before the call came. If not, a leader sets about showing it. */
