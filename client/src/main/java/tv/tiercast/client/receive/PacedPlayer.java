@@ -31,6 +31,11 @@ public final class PacedPlayer {
         playout.resume(position, channel);
     }
 
+    /** Leaves the pictures out of a program that has sound. Call it before anything is taken. */
+    public void preferSoundAlone() {
+        playout.preferSoundAlone();
+    }
+
     /** Null until something has been played. */
     public @Nullable PlayPosition position() {
         return outlet.clock.isRunning()

@@ -30,6 +30,8 @@ final class Playout {
     private long soundMs;
     private ServiceInformation information = new ServiceInformation(0, 0);
     private boolean hasEntered;
+    private boolean prefersSoundAlone;
+    private boolean omitsPictures;
     private @Nullable H264Restart restart;
 
     /** The sound has led so far, and the picture has just begun. */
@@ -44,6 +46,11 @@ final class Playout {
     Playout(Outlet outlet) {
         this.outlet = outlet;
         this.muxer = new Muxer(outlet);
+    }
+
+    /** Call it before anything is played. Pictures still set the times, but are not written where there is sound. */
+    void preferSoundAlone() {
+        prefersSoundAlone = true;
     }
 
     /** As its sender has it. Null if nothing has been played. */
@@ -140,8 +147,10 @@ final class Playout {
                 && next.lead().isVideo();
         program = next;
         lastProgram = next;
-        outlet.setClockPid(pids.of(next.lead().pid()));
-        muxer.describe(streamId, programNumber, next.mapBody(pids::of));
+        TsProgram written = prefersSoundAlone ? next.withoutPictures() : next;
+        omitsPictures = !written.hasPictures();
+        outlet.setClockPid(pids.of(written.lead().pid()));
+        muxer.describe(streamId, programNumber, written.mapBody(pids::of));
     }
 
     private void playFrame(MediaFrame frame) {
@@ -158,7 +167,7 @@ final class Playout {
         byte[] bytes = entry != null && frame.leads() ? unlinked(frame) : frame.bytes;
         entry = frame.leads() ? null : entry;
         int pid = pids.of(frame.track.pid());
-        if (!frame.hasPts() || time.place(frame, pid)) {
+        if ((!frame.hasPts() || time.place(frame, pid)) && !(omitsPictures && frame.track.isVideo())) {
             soundMs = frame.track.isSound() ? frame.arrivedMs() : soundMs;
             boolean renumbered = frame.isOfLead() && frame.track.syntax() == VideoSyntax.H264;
             outlet.setSpan(ticksAt(frame.beganMs()), ticksAt(frame.arrivedMs()));

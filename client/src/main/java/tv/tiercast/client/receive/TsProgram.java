@@ -58,6 +58,16 @@ public record TsProgram(
                 .orElse(true);
     }
 
+    /** Itself if it has no sound. */
+    TsProgram withoutPictures() {
+        List<ProgramTrack> others = tracks.stream().filter(track -> !track.isVideo()).toList();
+        return others.stream()
+                .filter(ProgramTrack::isSound)
+                .findFirst()
+                .map(sound -> new TsProgram(streamId, number, clockPid, descriptors, others, sound))
+                .orElse(this);
+    }
+
     TsProgram ledBy(ProgramTrack other) {
         return new TsProgram(streamId, number, clockPid, descriptors, tracks, other);
     }

@@ -1,5 +1,7 @@
 package tv.tiercast.forwarder;
 
+import com.google.common.collect.ArrayListMultimap;
+import tv.tiercast.protocol.ticket.PackageNames;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -61,9 +63,13 @@ final class CatalogKeeper {
 
     private ChannelGuide readGuide() {
         ChannelGuide.Builder read = ChannelGuide.newBuilder();
+        ListMultimap<Integer, String> packages = ArrayListMultimap.create();
+        newest().getPackagesList().forEach(each -> each.getChannelsList()
+                .forEach(number -> packages.put(number, PackageNames.of(each.getName()))));
         for (ChannelConfig channel : newest().getChannelsList()) {
             ChannelGuide.Entry.Builder entry = ChannelGuide.Entry.newBuilder()
                     .setName(channel.getName())
+                    .addAllPackages(packages.get(channel.getNumber()))
                     .setRadio(channel.getTiersList().stream().allMatch(tier -> tier.getHeight() == 0));
             channel.getTiersList().stream()
                     .sorted(Comparator.comparingInt(TierConfig::getKbps))

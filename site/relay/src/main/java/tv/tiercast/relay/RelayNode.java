@@ -187,7 +187,7 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
 
     private void openDoor(BoxLines served, RelayNotes notes) {
         if (door != null) {
-            Phones opened = new Phones(loop, agent, stalls, showings, settings, () -> guide, served::hasViewer, this);
+            Phones opened = new Phones(loop, agent, stalls, showings, settings, () -> guide, served::hasViewer, this, platform::wallMs);
             opened.resume(notes.getPhonesList());
             door.open(call -> loop.execute(() -> opened.onCall(call)));
             phones = opened;

@@ -1,5 +1,8 @@
 package tv.tiercast.relay;
 
+import java.time.Instant;
+import com.google.common.collect.Iterables;
+import tv.tiercast.client.receive.TierCache;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.relay.phone.PhoneCall.Kind.HLS_PLAYLIST;
 import static tv.tiercast.relay.phone.PhoneCall.Kind.HLS_SEGMENT;
@@ -289,6 +292,72 @@ class PhonesTest {
         assertThat(call(HLS_START, RelayRig.HUGE_CHANNEL, ticket(9)).status).isEqualTo(503);
         rig.run(1_000);
         assertThat(rig.faults).singleElement().asString().contains("turned phones away");
+    }
+
+    @Test
+    void aHeadHasTheStatusOfItsGetAndLeavesTheStreamAlone() {
+        Reply stream = call(TS, 2, TICKET);
+        Ticket wrong = new SiteKey(0, MasterKeys.generate(1, () -> 2)).issue(7, Priority.STANDARD, 0);
+
+        assertThat(List.of(head(TS, 3, TICKET), head(TS, 999, TICKET), head(TS, 3, wrong), head(HLS_PLAYLIST, 3, TICKET)))
+                .containsExactly(200, 404, 403, 409);
+        assertThat(stream.shownAfter(2_000)).isEqualTo(2);
+        assertThat(rig.agent.requests).containsExactly("7:2");
+    }
+
+    @Test
+    void aListHasOnlyTheChannelsOfItsTicketsPackages() {
+        rig.guide.putChannels(2, rig.guide.getChannelsOrThrow(2).toBuilder().addPackages("news").build());
+        rig.run(1_000);
+        Ticket news = ScriptedAgent.KEY.issue(7, Priority.STANDARD, TicketTerm.getDefaultInstance(), "", List.of("news"));
+
+        assertThat(call(LIST_OF_TS, 0, news).text().lines().filter(line -> line.startsWith("https")))
+                .containsExactly("https://relay/channels/2.ts?ticket=" + news.toText());
+        assertThat(head(TS, 3, news)).isEqualTo(403);
+    }
+
+    @Test
+    void aFirstPlaylistHasThreeSegmentsAndOneAfterAnOutageSaysThatItsTimesAreNew() {
+        Reply first = call(HLS_PLAYLIST, 2, TICKET);
+        rig.run(5_000);
+        assertThat(segmentsIn(first)).hasSizeGreaterThanOrEqualTo(3);
+        rig.run(20_000);
+        Reply back = call(HLS_PLAYLIST, 2, TICKET);
+        rig.run(5_000);
+
+        assertThat(Long.parseLong(tag(back, "DISCONTINUITY-SEQUENCE")))
+                .isGreaterThan(Long.parseLong(tag(first, "DISCONTINUITY-SEQUENCE")));
+        assertThat(Duration.between(Instant.parse(tag(first, "PROGRAM-DATE-TIME")), Instant.parse(tag(back, "PROGRAM-DATE-TIME"))))
+                .isBetween(Duration.ofSeconds(25), Duration.ofSeconds(26));
+    }
+
+    @Test
+    void aSegmentOutlastsItsPlaylistByThatPlaylistsLength() {
+        call(HLS_START, 2, TICKET);
+        rig.run(12_000);
+        long oldest = segmentsIn(call(HLS_PLAYLIST, 2, TICKET)).get(0);
+        rig.run(11_000);
+
+        assertThat(segment(oldest).status).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void segmentsGoOnWhileThePicturesPauseAndRadioHasNone(boolean radio) {
+        rig.guide.putChannels(2, rig.guide.getChannelsOrThrow(2).toBuilder().setRadio(radio).build());
+        rig.run(1_000);
+        call(HLS_START, 2, TICKET);
+        rig.run(6_000);
+        rig.damage.put(2, (data, at) -> data[at + 1] |= (byte) (TsPackets.pid(data, at) == 0x100 ? 0x80 : 0));
+        long before = Iterables.getLast(segmentsIn(call(HLS_PLAYLIST, 2, TICKET)));
+        rig.run(4_500);
+        long after = Iterables.getLast(segmentsIn(call(HLS_PLAYLIST, 2, TICKET)));
+        TierCache decoder = new TierCache(0);
+        byte[] bytes = segment(before - 1).body.toByteArray();
+        decoder.onDatagram(bytes, bytes.length, 0, 0);
+
+        assertThat(after - before).isGreaterThanOrEqualTo(2);
+        assertThat(decoder.program().hasPictures()).isEqualTo(!radio);
     }
 
     @Test
@@ -712,6 +781,18 @@ class PhonesTest {
         return reply;
     }
 
+    private int head(PhoneCall.Kind kind, int channel, Ticket ticket) {
+        Reply reply = new Reply();
+        reply.head = true;
+        rig.door.accept(new PhoneCall(kind, channel, 0, ticket, "phone", "https://relay", reply));
+        rig.run(500);
+        return reply.status;
+    }
+
+    private static String tag(Reply playlist, String name) {
+        return playlist.text().replaceFirst("(?s).*?#EXT-X-" + name + ":(\\S+).*", "$1");
+    }
+
     private void callOn(Reply connection, PhoneCall.Kind kind, int channel) {
         connection.calledNanos = nowNanos();
         rig.door.accept(new PhoneCall(kind, channel, 0, TICKET, "phone", "https://relay", connection));
@@ -759,6 +840,7 @@ class PhonesTest {
         int backlog;
         boolean open = true;
         boolean taking;
+        boolean head;
         final long openedNanos = nowNanos();
         long calledNanos = openedNanos;
 
@@ -814,6 +896,11 @@ class PhonesTest {
         @Override
         public long calledNanos() {
             return calledNanos;
+        }
+
+        @Override
+        public boolean wantsOnlyHead() {
+            return head;
         }
 
         @Override

@@ -1,5 +1,11 @@
 package tv.tiercast.relay.linux;
 
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import static java.util.concurrent.TimeUnit.DAYS;
+import io.netty.handler.codec.DateFormatter;
+import java.util.Date;
+import java.time.Instant;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
@@ -48,6 +54,7 @@ import tv.tiercast.runtime.real.Lobby;
 final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> implements PhoneConnection {
     private static final Logger LOG = LoggerFactory.getLogger(PhoneExchange.class);
     private static final int PIECE_BYTES = 256 << 10;
+    private static final String METHODS = "GET, HEAD, OPTIONS";
     private static final long IDLE_S = 30;
     /** Far more than the error of the kernel's count. */
     private static final long LONG_WAIT_NANOS = 100_000_000;
@@ -63,10 +70,13 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
     private final Deque<ByteString> unwritten = new ArrayDeque<>();
     private final AtomicInteger backlog = new AtomicInteger();
     private Future<?> idleEnd;
+    private ChannelFuture lastAnswer;
     private String target = "";
     private volatile long idleSinceNanos = System.nanoTime();
     private volatile long calledNanos;
+    private volatile boolean isHead;
     private boolean answering;
+    private boolean owesAnswer;
     private boolean streaming;
     private boolean keepAlive;
     private boolean pumping;
@@ -78,16 +88,18 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
         this.secure = secure;
         this.listener = listener;
         counters = new TcpCounters(channel);
+        lastAnswer = channel.newSucceededFuture();
         idleEnd = closeIfIdle();
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
         if (answering) {
-            close(); // no player pipelines
+            keepAlive = false; // a client that pipelines sends the rest again once this answer has closed
             return;
         }
         answering = true;
+        owesAnswer = true;
         calledNanos = System.nanoTime();
         long waitedNanos = counters.sinceReceivedNanos();
         if (waitedNanos > LONG_WAIT_NANOS) {
@@ -96,17 +108,18 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
         target = request.uri();
         idleEnd.cancel(false);
         keepAlive = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
-        boolean isHead = request.method().equals(HttpMethod.HEAD);
+        isHead = request.method().equals(HttpMethod.HEAD);
         if (request.decoderResult().isFailure()) {
             refuse(HTTP_BAD_REQUEST, "the request is malformed, or its head is too long");
+        } else if (request.method().equals(HttpMethod.OPTIONS)) {
+            grantPreflight();
         } else if (!isHead && !request.method().equals(HttpMethod.GET)) {
-            refuse(HTTP_BAD_METHOD, "only GET and HEAD are served");
+            refuse(HTTP_BAD_METHOD, "only GET, HEAD and OPTIONS are served");
         } else {
             try {
-                // Kodi asks for the type before it plays. That must not end the viewer's stream.
-                PhoneUrls.read(request, secure, this)
+                PhoneUrls.read(request, secure, channel.localAddress(), this)
                         .ifPresentOrElse(
-                                isHead ? call -> answer(call.kind().type, ByteString.EMPTY) : listener,
+                                listener,
                                 () -> refuse(HTTP_NOT_FOUND, PhoneUrls.HELP));
             } catch (BadInputException e) {
                 refuse(HTTP_BAD_REQUEST, String.valueOf(e.getMessage()));
@@ -157,6 +170,11 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
     }
 
     @Override
+    public boolean wantsOnlyHead() {
+        return isHead;
+    }
+
+    @Override
     public void stream(ByteString burst) {
         write(burst, () -> {
             if (!streaming) {
@@ -192,12 +210,16 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
         pump();
     }
 
-    /** The counters can still be read then, which matters for a player that has a connection for each segment. */
+    /**
+     * A client that has closed its sending side may still read, and one that has gone resets the next write. The counters
+     * can still be read now, which matters for a player that has a connection for each segment.
+     */
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             counters.read();
-            close();
+            keepAlive = false;
+            closeOnceAnswered();
         } else if (event instanceof SslHandshakeCompletionEvent && !answering) {
             idleSinceNanos = System.nanoTime();
         }
@@ -214,6 +236,24 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
         Throwables.getCausalChain(cause).forEach(FatalErrors::passOn);
         LOG.debug("Closing the connection from {}", host, cause);
         close();
+    }
+
+    private void closeOnceAnswered() {
+        if (!owesAnswer && channel.isInputShutdown()) {
+            lastAnswer.addListener(ChannelFutureListener.CLOSE);
+        }
+    }
+
+    /** A page of another origin asks so before it sends headers of its own, such as CMCD's. */
+    private void grantPreflight() {
+        write(ByteString.EMPTY, () -> {
+            HttpResponse head = head(HttpResponseStatus.NO_CONTENT.code(), "text/plain");
+            head.headers()
+                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, METHODS)
+                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "*, authorization")
+                    .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, DAYS.toSeconds(1));
+            channel.write(head);
+        });
     }
 
     private void respond(int status, String type, ByteString body) {
@@ -233,7 +273,7 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
                 .set(HttpHeaderNames.CONTENT_TYPE, type)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.NONE)
-                .set(HttpHeaderNames.ALLOW, "GET, HEAD")
+                .set(HttpHeaderNames.ALLOW, METHODS).set(HttpHeaderNames.DATE, DateFormatter.format(Date.from(Instant.now())))
                 .set("x-content-type-options", "nosniff")
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
         HttpUtil.setKeepAlive(head, keepAlive);
@@ -280,11 +320,12 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
             answering = !keepAlive;
             idleSinceNanos = System.nanoTime();
             idleEnd = closeIfIdle();
-            channel.write(LastHttpContent.EMPTY_LAST_CONTENT).addListener(written -> {
-                if (!keepAlive) {
-                    channel.shutdownOutput();
-                }
-            });
+            owesAnswer = false;
+            lastAnswer = channel.write(LastHttpContent.EMPTY_LAST_CONTENT);
+            if (!keepAlive) {
+                lastAnswer.addListener(written -> channel.shutdownOutput());
+            }
+            closeOnceAnswered();
         }
     }
 

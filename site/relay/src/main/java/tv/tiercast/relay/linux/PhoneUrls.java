@@ -1,5 +1,8 @@
 package tv.tiercast.relay.linux;
 
+import java.net.InetSocketAddress;
+import io.netty.util.NetUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -29,13 +32,18 @@ final class PhoneUrls {
             Kind.HLS_PLAYLIST, Pattern.compile("/channels/([1-9]\\d{0,4})/live\\.m3u8"),
             Kind.HLS_SEGMENT, Pattern.compile("/channels/([1-9]\\d{0,4})/(\\d{1,18})\\.ts"));
 
+    private static final Pattern ABSOLUTE = Pattern.compile("(?i)https?://([^/?]*)");
     private static final Pattern HOST = Pattern.compile("[\\w.:\\[\\]-]{1,260}");
 
     private PhoneUrls() {}
 
     /** Empty if there is no such path. Throws {@link BadInputException} for anything else that is wrong. */
-    static Optional<PhoneCall> read(HttpRequest request, boolean secure, PhoneConnection connection) {
-        QueryStringDecoder url = new QueryStringDecoder(request.uri());
+    static Optional<PhoneCall> read(HttpRequest request, boolean secure, InetSocketAddress local, PhoneConnection connection) {
+        Matcher absolute = ABSOLUTE.matcher(request.uri());
+        QueryStringDecoder url = new QueryStringDecoder(absolute.lookingAt() ? request.uri().substring(absolute.end()) : request.uri());
+        // HTTP/1.0 needs no Host.
+        String host = absolute.lookingAt() ? absolute.group(1) : request.headers().get(HttpHeaderNames.HOST,
+                request.protocolVersion().equals(HttpVersion.HTTP_1_0) ? NetUtil.toSocketAddressString(local.getAddress().getHostAddress(), local.getPort()) : "");
         try {
             for (Map.Entry<Kind, Pattern> each : PATHS.entrySet()) {
                 Matcher path = each.getValue().matcher(url.path());
@@ -46,7 +54,7 @@ final class PhoneUrls {
                             path.groupCount() > 1 ? Long.parseLong(path.group(2)) : 0,
                             ticketIn(url),
                             deviceIn(url),
-                            originOf(request, secure),
+                            originOf(request, host, secure),
                             connection));
                 }
             }
@@ -75,8 +83,7 @@ final class PhoneUrls {
         return device;
     }
 
-    private static String originOf(HttpRequest request, boolean secure) {
-        String host = request.headers().get(HttpHeaderNames.HOST, "");
+    private static String originOf(HttpRequest request, String host, boolean secure) {
         if (!HOST.matcher(host).matches()) {
             throw new BadInputException("the header Host must hold a host's name or address");
         }

@@ -6,7 +6,7 @@ import java.net.URLEncoder;
 import java.util.TreeMap;
 import tv.tiercast.protocol.relay.ChannelGuide;
 
-/** The list of channels, with one viewer's ticket in each address. */
+/** The channels that a ticket allows, with that ticket in each address. */
 final class ChannelM3u {
     private ChannelM3u() {}
 
@@ -14,6 +14,9 @@ final class ChannelM3u {
         String ending = (call.kind() == PhoneCall.Kind.LIST_OF_HLS ? ".m3u8" : ".ts") + queryOf(call);
         StringBuilder text = new StringBuilder("#EXTM3U\n");
         new TreeMap<>(guide.getChannelsMap()).forEach((number, channel) -> {
+            if (!call.mayWatch(channel)) {
+                return;
+            }
             // The format has no escapes: a line break would begin another entry, and a quote another attribute.
             String name = channel.getName().replaceAll("[\\p{Cc}\\v]", " ").replace('"', '\'');
             text.append("#EXTINF:-1 tvg-chno=\"" + number + "\"," + name + "\n");

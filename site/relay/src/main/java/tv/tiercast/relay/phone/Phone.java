@@ -78,7 +78,7 @@ final class Phone {
         Playing(int channel, PhoneOutlet outlet) {
             this.channel = channel;
             this.outlet = outlet;
-            segmenter = new Segmenter(outlet);
+            segmenter = new Segmenter(outlet, outlet instanceof HlsOutlet hls && hls.isNew());
             showing = showings.open(channel, this);
             showing.setViewer(viewer);
         }
@@ -108,6 +108,11 @@ final class Phone {
         }
 
         @Override
+        public boolean stallsOnStills() {
+            return outlet instanceof HlsOutlet;
+        }
+
+        @Override
         public void close() {}
     }
 
@@ -125,7 +130,7 @@ final class Phone {
 
     /** Returns false, and refuses the call, if it is one too many. */
     boolean hear(PhoneCall call) {
-        if (call.channel() != 0) {
+        if (call.channel() != 0 && !call.connection().wantsOnlyHead()) {
             calledMs = awakeMs.getAsLong();
             heardMs = call.channel() == channel() ? calledMs : heardMs;
         }
@@ -195,13 +200,13 @@ final class Phone {
     }
 
     /** Goes on with the last relay's stream. One of TS has broken, so only its place is kept. */
-    void resume(PhoneNote note) {
+    void resume(PhoneNote note, LongSupplier wallMs) {
         streamsTicket = Ticket.parse(note.getStreamTicket().isEmpty() ? note.getTicket() : note.getStreamTicket());
         if (note.getChannel() != 0) {
             Showing showing = play(
                     note.getChannel(),
                     streamsTicket,
-                    note.hasNextSegment() ? new HlsOutlet(note.getNextSegment(), true) : PhoneOutlet.UNREAD);
+                    note.hasNextSegment() ? new HlsOutlet(note, wallMs) : PhoneOutlet.UNREAD);
             if (note.hasPosition()) {
                 showing.resume(note.getPosition());
             }
@@ -223,7 +228,7 @@ final class Phone {
                 .setAssignment(viewer.assignment());
         Optional.ofNullable(playing).map(stream -> stream.showing.position()).ifPresent(note::setPosition);
         olderTicket().map(Ticket::toText).ifPresent(note::setStreamTicket);
-        Optional.ofNullable(hls()).ifPresent(hls -> note.setNextSegment(hls.unusedNumber()));
+        Optional.ofNullable(hls()).ifPresent(hls -> hls.describeIn(note));
         return playing == null && note.getRequestsCount() == 0 ? Optional.empty() : Optional.of(note.build());
     }
 

@@ -1,5 +1,8 @@
 package tv.tiercast.relay.phone;
 
+import java.util.List;
+import java.util.Collections;
+import tv.tiercast.protocol.relay.ChannelGuide;
 import com.google.protobuf.ByteString;
 import tv.tiercast.protocol.ticket.Ticket;
 
@@ -28,6 +31,12 @@ public record PhoneCall(
         Kind(String type) {
             this.type = type;
         }
+    }
+
+    /** By its ticket's packages. The agent decides; this only foretells it. */
+    boolean mayWatch(ChannelGuide.Entry entry) {
+        List<String> own = ticket.claims().getPackagesList();
+        return own.isEmpty() || !Collections.disjoint(own, entry.getPackagesList());
     }
 
     void answer(ByteString body) {

@@ -25,6 +25,9 @@ public interface PhoneConnection {
     /** When its last call came, on the same clock. */
     long calledNanos();
 
+    /** Whether its last call was a HEAD. Kodi asks so before it plays, which must not end the viewer's stream. */
+    boolean wantsOnlyHead();
+
     /** Adds to a transport stream, which is an answer that never ends. */
     void stream(ByteString burst);
 

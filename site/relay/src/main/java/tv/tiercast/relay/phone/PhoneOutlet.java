@@ -8,7 +8,7 @@ interface PhoneOutlet extends Segmenter.Listener {
         public void append(byte[] packets, int at, int length) {}
 
         @Override
-        public void endSegment(long durationMs) {}
+        public void endSegment(long durationMs, boolean timesJump) {}
 
         @Override
         public void sendDue(long nowMs) {}

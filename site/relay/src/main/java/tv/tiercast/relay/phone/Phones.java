@@ -1,5 +1,9 @@
 package tv.tiercast.relay.phone;
 
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import com.google.protobuf.ByteString;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
@@ -36,6 +40,7 @@ public final class Phones {
     private final Supplier<ChannelGuide> guide;
     private final LongPredicate isBox;
     private final PhoneNotes forNextRelay;
+    private final LongSupplier wallMs;
     private final TicketChecks checks;
     private final Map<Long, Phone> byViewer = new LinkedHashMap<>();
     private long fullUntilMs = Long.MIN_VALUE;
@@ -49,7 +54,9 @@ public final class Phones {
             RelaySettings settings,
             Supplier<ChannelGuide> guide,
             LongPredicate isBox,
-            PhoneNotes forNextRelay) {
+            PhoneNotes forNextRelay,
+            LongSupplier wallMs) {
+        this.wallMs = wallMs;
         this.forNextRelay = forNextRelay;
         this.loop = loop;
         this.agent = agent;
@@ -90,7 +97,7 @@ public final class Phones {
         notes.forEach(note -> last.put(Ticket.parse(note.getTicket()).viewer(), note));
         last.values()
                 .forEach(note -> phoneOf(Ticket.parse(note.getTicket()), note.getDevice())
-                        .resume(note));
+                        .resume(note, wallMs));
     }
 
     public List<PhoneNote> notes() {
@@ -104,7 +111,7 @@ public final class Phones {
                 .clearChannel()
                 .clearAssignment()
                 .clearPosition()
-                .clearNextSegment()));
+                .clearTimeLine().clearNextSegment()));
         return lasting.build();
     }
 
@@ -115,8 +122,10 @@ public final class Phones {
 
     /** Call it ten times a second. */
     public void tend() {
+        long affordedMs = affordedMs(0, null);
         for (Phone phone : List.copyOf(byViewer.values())) {
             phone.tend();
+            Optional.ofNullable(phone.hls()).ifPresent(hls -> hls.keepAtMost(affordedMs));
             if (phone.hasGone() || isBox.test(phone.viewer.number())) {
                 byViewer.remove(phone.viewer.number());
                 phone.close();
@@ -148,8 +157,31 @@ public final class Phones {
         }
     }
 
+    /** Gives the status that {@link #answer} would, as far as that is known without starting a stream. */
+    private void foretell(PhoneCall call, Phone phone, @Nullable HlsOutlet running) {
+        ChannelGuide.Entry entry = guide.get().getChannelsMap().get(call.channel());
+        if (call.kind() == PhoneCall.Kind.HLS_PLAYLIST && running == null && isTaken(phone)) {
+            call.refuse(HTTP_CONFLICT, REPLACED);
+        } else if (entry == null) {
+            call.refuse(HTTP_NOT_FOUND, "there is no such channel");
+        } else if (phone.channel() != call.channel() && !call.mayWatch(entry)) {
+            call.refuse(HTTP_FORBIDDEN, "the ticket does not allow it");
+        } else {
+            call.answer(ByteString.EMPTY);
+        }
+    }
+
+    /** A player that was left running must not take the stream back. One that was paused may start it again. */
+    private static boolean isTaken(Phone phone) {
+        return phone.channel() != 0 || phone.viewer.isReplaced();
+    }
+
     private void answer(PhoneCall call, Phone phone) {
         HlsOutlet running = phone.channel() == call.channel() ? phone.hls() : null;
+        if (call.connection().wantsOnlyHead() && call.channel() != 0 && call.kind() != PhoneCall.Kind.HLS_SEGMENT) {
+            foretell(call, phone, running);
+            return;
+        }
         boolean chooses = call.kind() == PhoneCall.Kind.TS
                 || call.kind() == PhoneCall.Kind.HLS_START
                 || (call.kind() == PhoneCall.Kind.HLS_PLAYLIST && phone.channel() == 0);
@@ -166,9 +198,8 @@ public final class Phones {
                 }
             }
             case HLS_PLAYLIST -> {
-                // A player that was left running must not take the stream back. One that was paused may start it again.
                 HlsOutlet outlet = running != null ? running : newHls();
-                if (running == null && (phone.channel() != 0 || phone.viewer.isReplaced())) {
+                if (running == null && isTaken(phone)) {
                     call.refuse(HTTP_CONFLICT, REPLACED);
                 } else if (running != null || start(call, phone, outlet)) {
                     outlet.sendPlaylist(call);
@@ -186,7 +217,7 @@ public final class Phones {
 
     /** The numbers rise faster than segments can, so that a player which comes back after a pause sees later ones. */
     private HlsOutlet newHls() {
-        return new HlsOutlet(Math.floorMod(loop.nowMs() / Segmenter.SHORTEST_MS, 1 << 30), false);
+        return new HlsOutlet(Math.floorMod(loop.nowMs() / Segmenter.SHORTEST_MS, 1 << 30), wallMs);
     }
 
     /** Returns false if it has refused the call. */
@@ -195,7 +226,7 @@ public final class Phones {
             call.refuse(HTTP_NOT_FOUND, "there is no channel " + call.channel());
             return false;
         }
-        if (outlet instanceof HlsOutlet && !hasRoomForSegments(call.channel(), phone)) {
+        if (outlet instanceof HlsOutlet && affordedMs(topKbps(call.channel()), phone) < HlsOutlet.LEAST_KEPT_MS) {
             refuseAsFull(call, "the relay has no memory for another HLS stream; ask for the channel as TS");
             return false;
         }
@@ -205,13 +236,13 @@ public final class Phones {
         return true;
     }
 
-    /** Any viewer may come to have its channel's top tier. */
-    private boolean hasRoomForSegments(int channel, Phone asker) {
-        long kbps = topKbps(channel);
+    /** How much each HLS stream can keep, with one more in the asker's place. Any may come to have its top tier. */
+    private long affordedMs(int moreKbps, @Nullable Phone asker) {
+        long kbps = moreKbps;
         for (Phone other : byViewer.values()) {
             kbps += other.hls() == null || other.equals(asker) ? 0 : topKbps(other.channel());
         }
-        return kbps * (HlsOutlet.KEPT_MS + Segmenter.LONGEST_MS) / 8 <= settings.cacheBytes();
+        return settings.cacheBytes() * 8 / Math.max(1, kbps) - Segmenter.LONGEST_MS;
     }
 
     private int topKbps(int channel) {

@@ -1,5 +1,7 @@
 package tv.tiercast.relay.phone;
 
+import java.util.Map;
+import java.util.HashMap;
 import static tv.tiercast.protocol.ts.TsPackets.BYTES;
 import static tv.tiercast.protocol.ts.TsPackets.NO_TIME;
 
@@ -18,13 +20,22 @@ final class Segmenter {
     static final long LONGEST_MS = 2_480;
 
     private static final long OVERDUE_MS = 2_400;
+    private static final long HURRIED_MS = 1_000;
+
+    /** While the pictures pause, the sound is cut this often. */
+    private static final long BY_SOUND_MS = 2_000;
+
+    /** No reordering of pictures, and no splice, moves their times this far from the clock. */
+    private static final long JUMP_MS = 3_000;
+
     private static final long TICKS_PER_MS = 90;
 
     /** Takes the segments as they grow. */
     interface Listener {
         void append(byte[] packets, int at, int length);
 
-        void endSegment(long durationMs);
+        /** @param timesJump the next one's times do not follow from this one's */
+        void endSegment(long durationMs, boolean timesJump);
     }
 
     /** Its packets are counted afresh, since they are repeated. */
@@ -54,9 +65,26 @@ final class Segmenter {
     private final RepeatedTable association = new RepeatedTable();
     private final RepeatedTable map = new RepeatedTable();
     private int leadPid = -1;
-    private long startPts = NO_TIME;
+    private long clock;
+    private boolean clockJumped;
+    private boolean hurries;
 
-    Segmenter(Listener listener) {
+    /** By PID, in the growing segment. */
+    private final Map<Integer, Long> firstPts = new HashMap<>();
+
+    /** Of the lead's last unit, and the clock when that came. */
+    private long leadPts = NO_TIME;
+
+    private long leadClock = NO_TIME;
+
+    /** Whether the lead has paused in the growing segment, whose sound then tells its length. */
+    private boolean hasPaused;
+
+    private long soundMs;
+
+    /** @param hurries the first is cut short at any frame, so that a first playlist has one more */
+    Segmenter(Listener listener, boolean hurries) {
+        this.hurries = hurries;
         this.listener = listener;
     }
 
@@ -70,21 +98,61 @@ final class Segmenter {
                 (pid == 0 ? association : map).take(packets, at);
             } else if (TsPackets.clock(packets, at) != NO_TIME) {
                 leadPid = pid;
-            } else if (pid == leadPid && TsPackets.pts(packets, at) != NO_TIME) {
+                clock = TsPackets.clock(packets, at);
+                clockJumped |= TsPackets.isDiscontinuous(packets, at);
+            } else if (TsPackets.pts(packets, at) != NO_TIME) {
                 long pts = TsPackets.pts(packets, at);
-                startPts = startPts == NO_TIME ? pts : startPts;
-                long spanMs = TsPackets.ticksSince(startPts, pts) / TICKS_PER_MS;
-                if (Math.abs(spanMs) >= (TsPackets.isRandomAccess(packets, at) ? SHORTEST_MS : OVERDUE_MS)) {
+                long idleMs = leadClock == NO_TIME ? 0 : msSince(leadClock, clock);
+                long jumpMs = pid == leadPid && leadPts != NO_TIME ? msSince(leadPts, pts) : 0;
+                boolean jumps = Math.abs(jumpMs) > JUMP_MS && (clockJumped || Math.abs(jumpMs - idleMs) > JUMP_MS);
+                long spanMs = msSince(firstPts.computeIfAbsent(pid, unused -> pts), pts);
+                spanMs = pid == leadPid && !jumps && (hasPaused || idleMs >= SHORTEST_MS) ? Math.max(spanMs, soundMs) : spanMs;
+                if (jumps || Math.abs(spanMs) >= dueMs(packets, at, idleMs)) {
                     pass(packets, from, at);
                     from = at;
-                    startPts = pts;
-                    listener.endSegment(Longs.constrainToRange(spanMs, SHORTEST_MS, LONGEST_MS));
-                    association.repeat();
-                    map.repeat();
+                    cut(jumps ? spanMs - jumpMs : spanMs, jumps);
+                    firstPts.put(pid, pts);
+                } else {
+                    hasPaused |= idleMs >= SHORTEST_MS;
+                }
+                if (pid == leadPid) {
+                    leadPts = pts;
+                    leadClock = clock;
+                    clockJumped = false;
+                } else if (isSound(packets, at)) {
+                    soundMs = msSince(firstPts.getOrDefault(pid, pts), pts);
                 }
             }
         }
         pass(packets, from, length);
+    }
+
+    /** How long the growing segment must be for this unit to begin the next. */
+    private long dueMs(byte[] packets, int at, long leadIdleMs) {
+        if (TsPackets.pid(packets, at) != leadPid) {
+            return leadIdleMs >= SHORTEST_MS && isSound(packets, at) ? BY_SOUND_MS : Long.MAX_VALUE;
+        }
+        return TsPackets.isRandomAccess(packets, at) ? SHORTEST_MS : hurries ? HURRIED_MS : OVERDUE_MS;
+    }
+
+    private void cut(long spanMs, boolean jumps) {
+        listener.endSegment(Longs.constrainToRange(spanMs, jumps ? 1 : SHORTEST_MS, LONGEST_MS), jumps);
+        association.repeat();
+        map.repeat();
+        firstPts.clear();
+        hasPaused = false;
+        hurries = false;
+        soundMs = 0;
+    }
+
+    /** MPEG's own sound, or the private stream that has AC-3. Subtitles are in that too, and do as well. */
+    private static boolean isSound(byte[] packets, int at) {
+        int stream = packets[TsPackets.payloadAt(packets, at) + 3] & 0xFF;
+        return stream == 0xBD || (stream & 0xE0) == 0xC0;
+    }
+
+    private static long msSince(long earlier, long later) {
+        return TsPackets.ticksSince(earlier, later) / TICKS_PER_MS;
     }
 
     /** Some players know a transport stream only if its first packet is the association table. */

@@ -32,7 +32,7 @@ final class TsOutlet implements PhoneOutlet {
     }
 
     @Override
-    public void endSegment(long durationMs) {
+    public void endSegment(long durationMs, boolean timesJump) {
         skipping = !reader.isOpen() || reader.backlog() >= (skipping ? MOST_BURSTS / 4 : MOST_BURSTS);
     }
 

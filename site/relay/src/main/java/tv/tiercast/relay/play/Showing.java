@@ -37,7 +37,7 @@ public final class Showing {
         this.sink = sink;
         this.tiers = tiers;
         this.slates = slates;
-        this.player = new PacedPlayer(channel);
+        this.player = suited(new PacedPlayer(channel));
         this.slateAtMs = loop.nowMs() + FIRST_PICTURE_MS;
     }
 
@@ -67,7 +67,7 @@ public final class Showing {
 
     /** Goes on from another relay's {@link #position}. Call it before anything is sent. */
     public void resume(PlayPosition position) {
-        player = new PacedPlayer(channel, position, loop.nowMs());
+        player = suited(new PacedPlayer(channel, position, loop.nowMs()));
     }
 
     /** Why its tier gives no picture though it arrives, if that is so. */
@@ -98,13 +98,20 @@ public final class Showing {
 
     /** Forgets what has been played, after the stream has made it fail. */
     void restart() {
-        player = new PacedPlayer(channel);
+        player = suited(new PacedPlayer(channel));
         tier = null;
     }
 
     void close() {
         setViewer(null);
         sink.close();
+    }
+
+    private PacedPlayer suited(PacedPlayer fresh) {
+        if (sink.stallsOnStills() && slates.isRadio(channel)) {
+            fresh.preferSoundAlone();
+        }
+        return fresh;
     }
 
     private void follow(long nowMs) {

@@ -20,4 +20,9 @@ public interface StreamSink {
     }
 
     void close();
+
+    /** Whether its player waits for pictures to go with the sound, as a browser does. Radio then comes without them. */
+    default boolean stallsOnStills() {
+        return false;
+    }
 }

@@ -69,7 +69,7 @@ class PhonePortTest {
     @CsvSource({
         "GET /channels/5.ts?ticket=$,                 200, TS 5 phone http://relay:80",
         "GET /channels/5.m3u8?device=TV&ticket=$,     200, HLS_START 5 tv",
-        "HEAD /channels/5.m3u8?ticket=$,              200, mpegurl",
+        "HEAD /channels/5.m3u8?ticket=$,              200, date: ",
         "GET /channels/9.ts?ticket=$,                 307, location: /channels/9.ts?ticket=tc1.",
         "GET /channels.m3u,                           400, add ?ticket=",
         "GET /channels.m3u?ticket=tc1.x,              400, not a version 1 ticket",
@@ -77,6 +77,8 @@ class PhonePortTest {
         "GET /channels/0.ts?ticket=$,                 404, ask for /channels.m3u",
         "GET /channels/99999999999.ts?ticket=$,       404, ask for /channels.m3u",
         "DELETE /channels/5.ts?ticket=$,              405, only GET",
+        "OPTIONS /channels/5.m3u8?ticket=$,           204, access-control-allow-headers: *",
+        "GET http://north:81/channels/5.ts?ticket=$,  200, TS 5 phone http://north:81",
         "GET / /,                                     400, malformed"
     })
     void aRequestIsReadOrRefusedWithItsCause(String line, int status, String text) throws Exception {
@@ -84,6 +86,17 @@ class PhonePortTest {
             assertThat(new String(phone.getInputStream().readAllBytes(), UTF_8))
                     .startsWith("HTTP/1.1 " + status)
                     .contains(text);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HTTP/1.0, 1", "HTTP/1.1|Host: relay, 1", "HTTP/1.1|Host: relay, 2"})
+    void aClientThatClosesItsSendingSideGetsItsWholeAnswer(String head, int pipelined) throws Exception {
+        try (Socket phone = connect()) {
+            String request = "GET /channels/5/1.ts?ticket=" + TICKET + " " + head.replace("|", "\r\n") + "\r\n\r\n";
+            phone.getOutputStream().write(request.repeat(pipelined).getBytes(UTF_8));
+            phone.shutdownOutput();
+            assertThat(phone.getInputStream().readAllBytes().length).isGreaterThan(segment.length);
         }
     }
 
