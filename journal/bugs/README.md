@@ -143,6 +143,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [first-move-after-a-restart-is-abrupt](first-move-after-a-restart-is-abrupt.md): The first move after a forwarder's restart does not wait for a key frame.
 - [first-slate-has-other-codecs](first-slate-has-other-codecs.md): A refused box stayed on the slate after its admission.
 - [first-swap-guesses-the-skew](first-swap-guesses-the-skew.md): A site's first swap misses a tier that comes very early.
+- [flapping-alarm-hides-its-cut](flapping-alarm-hides-its-cut.md): A flapping alarm pushed a cut out of its own story.
 - [flapping-cut-off-site-alerts-nobody](flapping-cut-off-site-alerts-nobody.md): A cut-off site whose reading flapped alerted nobody.
 - [flaps-pass-for-fast-leave](flaps-pass-for-fast-leave.md): Flaps of the uplink made a slow switch pass for fast leave.
 - [fleet-test-counts-a-broken-machines-retries](fleet-test-counts-a-broken-machines-retries.md): The fleet's test counted a broken machine's own retries.
@@ -352,6 +353,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [planned-share-of-an-old-uplink](planned-share-of-an-old-uplink.md): Planned work at 100% parked viewers once the uplink had been enlarged.
 - [planner-not-fixed](planner-not-fixed.md): Known faults of the planner that were weighed and left.
 - [ports-ignore-a-streams-real-rate](ports-ignore-a-streams-real-rate.md): A stream above its rate counted at the declared rate on lines and ports.
+- [preview-starts-from-todays-cut](preview-starts-from-todays-cut.md): A preview said that a planned cut harms nobody.
 - [previews-ignore-reserves](previews-ignore-reserves.md): A preview that moved nobody ignored reserves.
 - [priority-change-ends-loss-hold](priority-change-ends-loss-hold.md): A change of priority ended the hold-down for loss.
 - [priority-flood-empties-audit](priority-flood-empties-audit.md): One token could push all other priority changes out of the audit trail.
@@ -395,6 +397,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [relay-forgets-a-streams-ticket](relay-forgets-a-streams-ticket.md): The relay forgot a stream's ticket once a newer one had been shown.
 - [relay-goes-round-the-witness](relay-goes-round-the-witness.md): The lab lost sight of its box.
 - [relay-queries-without-a-sender](relay-queries-without-a-sender.md): A snooping switch learnt no router port from the relay's queries.
+- [relay-refuses-legal-http](relay-refuses-legal-http.md): The relay refused legal HTTP, and said 200 to any HEAD.
 - [relay-slews-its-clock-too-far](relay-slews-its-clock-too-far.md): A relayed stream's clock left MPEG-TS's tolerance.
 - [relayed-screens-count-once](relayed-screens-count-once.md): Boxes and phones on one channel counted once, and overfilled their line.
 - [remade-token-inherits-sequence](remade-token-inherits-sequence.md): A token that was made again inherited its name's sequence.
@@ -505,6 +508,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [sampled-preview-parks-viewer](sampled-preview-parks-viewer.md): `config apply` parked viewers at sites that its preview had not looked at.
 - [saved-reading-is-replaced-by-an-older](saved-reading-is-replaced-by-an-older.md): Orderly restarts replaced a saved reading by an older one.
 - [saved-rules-darken-newer-ports](saved-rules-darken-newer-ports.md): Loading a saved ruleset darkened every port that was added since.
+- [scrambled-channel-counts-as-watched](scrambled-channel-counts-as-watched.md): A box on the slate of a scrambled channel was at its goal.
 - [screens-past-32-escape-their-line](screens-past-32-escape-their-line.md): Screens past the 32nd escaped their line.
 - [seal-doubles-a-commit](seal-doubles-a-commit.md): A commit took an extra sync wherever a log file ended.
 - [second-relay-cannot-find-the-agent](second-relay-cannot-find-the-agent.md): After an agent's takeover, the next relay never found the site.
@@ -582,6 +586,8 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [stranded-viewer-expires](stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
 - [stray-marks-between-a-rows-numbers](stray-marks-between-a-rows-numbers.md): Stray quotation marks between a row's numbers still swallowed it.
 - [stream-repeats-an-alarm](stream-repeats-an-alarm.md): The stream can repeat or miss an alarm when another copy takes over.
+- [strict-hls-players-fail](strict-hls-players-fail.md): Strict HLS players did not start, or stalled.
+- [subscriber-tables-differ](subscriber-tables-differ.md): The tables of tickets and of ports read one export differently.
 - [successor-carries-out-stored-records](successor-carries-out-stored-records.md): A join that was never delivered parked a viewer.
 - [superseded-cut-falls-back](superseded-cut-falls-back.md): A site fell back for a cut that was answered `superseded`.
 - [surfing-reversals](surfing-reversals.md): Surfing in a deep shortage reversed viewers too often.

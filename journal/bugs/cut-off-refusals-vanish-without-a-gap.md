@@ -19,3 +19,8 @@
 **Still open.** An owner that is replaced before the alarm is logged leaves no gap for its last 2 s or so (`soTheyAreIfItIsReplacedBeforeAnyAlarm`). A gap at every takeover would close that, and was not tried. Gaps are kept by shard and minute, so each restart of one agent would mark all of its shard's sites. It needs gaps by site first.
 
 The tester `clerk`, a model, then found that a standby's refusals vanish too, if it stands in and the owner keeps the site (clerk-4). Controllers would have to take every agent's series. That was not tried, for lack of time. `aStandbysRefusalsAreToldOrSaidToBeMissed` is its expected failure.
+
+## A gap at every new owner
+
+A tester then lost ten refusals of ten at a planned stop, with no gap. Now every grant but a site's first marks its minute, and the rule about cut-offs is deleted. `soTheyAreIfItIsReplacedBeforeAnyAlarm` passes.
+The price is that a quick takeover marks its shard's minute for all that shard's sites, as a slow one always did. Sending each refusal at once would save most of them, but never the last, so the gap would still be needed. A standby's refusals are still open.

@@ -1,5 +1,7 @@
 // Who watches which channel, and at which tier.
 
+import {call} from './api.js';
+import {auditTable} from './cluster.js';
 import {badge, card, el, link, meter, muted, table, tile} from './dom.js';
 import {count, dateTime, rate} from './format.js';
 import {address, minute, periodPage} from './period.js';
@@ -23,8 +25,10 @@ function drawAll({channels, to_ms: toMs}, chosen) {
     channels.length > SHOWN && muted(`The CSV has the other ${count(channels.length - SHOWN)}.`));
 }
 
-function drawOne(history, chosen, width) {
+async function drawOne(history, chosen, width) {
   const {figures, tiers, counts} = history;
+  const changes = (await call('/v1/audit')).entries.filter(entry => entry.wall_ms >= history.from_ms && entry.wall_ms <= history.to_ms
+    && new RegExp(`\\bchannel ${figures.channel}\\b`).test(entry.detail));
   const rates = [...new Set(counts.map(each => each.kbps))].sort((a, b) => b - a);
   const lines = rates.map((kbps, i) =>
     ({label: kbps ? rate(kbps) : 'Parked', tone: kbps ? TONES[i % TONES.length] : 'parking', of: step => step[kbps] ?? 0}));
@@ -39,6 +43,8 @@ function drawOne(history, chosen, width) {
     card('Tiers', table(['>Rate', 'Picture', 'Address', '>Viewers', '', '>Lowered', '>Sites', ''], tiers, tier => [
       tier.kbps ? rate(tier.kbps) : 'slate', tier.picture, tier.address, count(tier.viewers), meter(tier.viewers, figures.viewers),
       count(tier.lowered), count(tier.sites), outage(history.disabled_tiers.find(each => each.kbps === tier.kbps))])),
+    card('Changes to this channel, newest first', changes.length === 0 ? muted('There were none.') : auditTable(changes),
+      el('p', {}, link(address('timeline', chosen), "The sites' budgets and alarms in this period"))),
   ];
 }
 

@@ -70,7 +70,10 @@ function checkTable(status) {
   ]);
 }
 
-const inLocalTime = detail => detail.replace(/(?<= until )\d{4}-\d\d-\d\dT[\d:]{8}Z/, time => dateTime(Date.parse(time)));
+const inLocalTime = detail => detail.replace(/(?<= (?:from|until) )\d{4}-\d\d-\d\dT[\d:]{8}Z/g, time => dateTime(Date.parse(time)));
+
+export const auditTable = entries => table(['When', 'Who', 'Action', 'Detail'], entries.reverse(),
+  entry => [dateTime(entry.wall_ms), entry.who, entry.action, inLocalTime(entry.detail)]);
 
 export function auditPage() {
   const trail = el('div');
@@ -81,7 +84,7 @@ export function auditPage() {
       incomplete && el('p', {}, badge('warning', 'Some shards gave no sure answer, so the newest entries may be missing.')),
       entries.length === 0
         ? muted('Nothing has been changed yet.')
-        : table(['When', 'Who', 'Action', 'Detail'], entries.reverse(), entry => [dateTime(entry.wall_ms), entry.who, entry.action, inLocalTime(entry.detail)]));
+        : auditTable(entries));
   }
 
   return {title: 'Audit trail', nodes: [card('Audit trail, newest first', trail)], refresh, everyMs: 3000};

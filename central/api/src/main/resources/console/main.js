@@ -38,6 +38,7 @@ let caller = null;
 let lastStatus = null;
 let lastHeardMs = 0;
 let notes = {};
+let cameBack = performance.getEntriesByType('navigation')[0]?.type === 'back_forward';
 
 function route() {
   notes.scrollY = scrollY;
@@ -57,6 +58,7 @@ function route() {
   }
   const [pattern, open] = PAGES.find(([candidate]) => candidate.test(location.hash));
   page = caller ? open(caller, ...location.hash.match(pattern).slice(1)) : identifying();
+  report(page, []);
   main.replaceChildren(...page.nodes);
   scrollTo(0, 0);
   keepFresh(page);
@@ -104,8 +106,12 @@ async function refresh(mine) {
     if (page !== mine) {
       return;
     }
-    if (error instanceof Refusal && ([401, 403].includes(error.status) || (!caller && error.status === 503))) {
+    if (error instanceof Refusal && [401, 403].includes(error.status)) {
       askForToken(error.message);
+    } else if (error instanceof Refusal && !caller && error.status === 503) {
+      if (!main.hasChildNodes()) {
+        offerSignIn(error.message); // the token is kept, and tried again
+      }
     } else {
       report(mine, error instanceof Refusal ? [error.message] : silence());
     }
@@ -149,16 +155,20 @@ function askForToken(cause) {
   page = caller = null;
   report(page, []);
   show(clusterState);
+  offerSignIn(cause);
+}
+
+function offerSignIn(cause) {
   const field = el('input', {type: 'password', size: 50, required: '', 'aria-label': 'Token', placeholder: 'tct_…'});
   const submit = event => {
     event.preventDefault();
-    signIn(field.value);
+    signIn(field.value.match(/#token=([\w-]+)/)?.[1] ?? field.value);
     route();
   };
   main.replaceChildren(card('Sign in',
     el('form', {class: 'row', submit}, field, el('button', {class: 'primary'}, 'Sign in')),
-    el('p', {class: 'muted'}, 'Paste an API token, or open the link that "tiercast console" prints.'),
-    el('p', {class: 'muted'}, 'If you went on to another controller, your sign-in went with you. Forward leads back there.'),
+    el('p', {class: 'muted'}, 'Paste an API token, or the link that "tiercast console" prints.'),
+    cameBack && el('p', {class: 'muted'}, 'If you went on to another controller, your sign-in went with you. Forward leads back there.'),
     el('output', {class: 'critical'}, cause)));
   field.focus();
 }
@@ -176,6 +186,7 @@ trouble.addEventListener('click', ({target}) => {
 });
 addEventListener('pageshow', ({persisted}) => {
   if (persisted) {
+    cameBack = true;
     route();
   }
 });

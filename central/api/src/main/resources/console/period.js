@@ -33,8 +33,8 @@ export const gapNotes = gaps => gaps.length === 0 ? [] : el('div', {class: 'alar
   gaps.length > NAMED_GAPS && `There are ${gaps.length - NAMED_GAPS} more gaps.`);
 
 /**
- * A page that asks one question about a period. `draw(answer, chosen, width)` returns its nodes, where `chosen` has the
- * period's fields for links to other such pages.
+ * A page that asks one question about a period. `draw(answer, chosen, width)` returns or promises its nodes, where `chosen`
+ * has the period's fields for links to other such pages.
  */
 export function periodPage({title, page, path, given, usual, ofSites, draw}) {
   const {last, from, to, sites, region} = Object.fromEntries(new URLSearchParams(given));
@@ -61,10 +61,15 @@ export function periodPage({title, page, path, given, usual, ofSites, draw}) {
   async function refresh() {
     if (Date.now() >= dueMs) {
       const askedMs = Date.now();
-      const answer = await search(question()).finally(() => dueMs || show(body));
+      const answer = await search(question()).catch(error => {
+        if (!dueMs) {
+          show(body);
+        }
+        throw error;
+      });
       dueMs = chosen.to < askedMs ? Infinity : Date.now() + Math.max(FRESH_MS, 50 * (Date.now() - askedMs));
       show(gaps, gapNotes(answer.gaps));
-      show(body, draw(answer, chosen, body.clientWidth));
+      show(body, await draw(answer, chosen, form.clientWidth));
     }
   }
 

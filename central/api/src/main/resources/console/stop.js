@@ -9,14 +9,23 @@ const OUTCOMES = {
 };
 
 export function stopControl(number) {
-  const node = el('div', {class: 'row', id: 'stop'});
+  const node = el('div', {class: 'row', id: 'stop', tabindex: -1});
   const outcome = el('output');
   let drawn = '';
 
   const button = (text, click, tone = '') => el('button', {type: 'button', class: tone, click}, text);
 
+  /** The keyboard's focus stays here, though its button goes. */
+  function offer(...children) {
+    const focused = node.contains(document.activeElement);
+    node.replaceChildren(...children);
+    if (focused) {
+      node.focus({preventScroll: true});
+    }
+  }
+
   async function send(site, body) {
-    node.replaceChildren(outcome);
+    offer(outcome);
     try {
       const path = `/v1/sites/${site}/priorities/${number}`;
       const inTurn = turn => body ? change(path, {...body, turn}) : change(`${path}?turn=${turn}`);
@@ -30,10 +39,10 @@ export function stopControl(number) {
   }
 
   function draw(site, stopped) {
-    const confirm = () => node.replaceChildren(
+    const confirm = () => offer(
       button('Cancel', () => draw(site, stopped)),
       button('End it, and refuse it until it is let back', () => send(site, {stopped: true}), 'danger'));
-    node.replaceChildren(stopped ? button('Let it watch again', () => send(site)) : button('End its session…', confirm), outcome);
+    offer(stopped ? button('Let it watch again', () => send(site)) : button('End its session…', confirm), outcome);
   }
 
   /** A refresh must not take away a question that is waiting for its answer. */

@@ -23,17 +23,17 @@ export function timelinePage(caller, given) {
         line('Need', 'dark', 'need_kbps'),
         line('Carried', 'advice', 'load_kbps'),
       ], rate, width, zoom)),
-      card('Viewers who lost picture or quality', plot(timeline, [
+      card('Viewers who lost picture or quality, on average', plot(timeline, [
         line('Lowered', 'short', 'lowered'),
         line('Parked', 'parking', 'parked'),
         line('Dark', 'dark', 'dark'),
         line('Shut out', 'unknown', 'shut_out'),
       ], count, width, zoom)),
-      card('Audience', plot(timeline, [
+      card('Audience, on average', plot(timeline, [
         line('Viewers', 'ok', 'viewers'),
         {label: 'Refusals a minute', tone: 'unknown', of: step => 60_000 * step.refused / timeline.step_ms},
       ], count, width, zoom)),
-      card(`Budgets, alarms and takeovers, newest first${timeline.has_earlier_events ? ' (the earlier ones are left out)' : ''}`,
+      card(`Budgets, alarms and takeovers, newest first${timeline.has_earlier_events ? ' (earlier ones are left out, alarms first)' : ''}`,
         timeline.events.length === 0 ? muted('There were none.') : table(['When', 'Site', 'What'], timeline.events.reverse(), ({event, explanation}) =>
           [dateTime(event.at_ms), link(address('timeline', {...chosen, sites: String(event.site)}), event.site), explanation])),
     ];

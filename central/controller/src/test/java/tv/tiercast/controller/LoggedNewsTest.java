@@ -87,9 +87,7 @@ class LoggedNewsTest {
         replaceTheOwner();
 
         assertThat(agreed("site_cut_off")).isEmpty();
-        OpenBug.breaks(
-                "An owner that is replaced at once leaves no gap for the refusals since its last summary.",
-                () -> assertThat(agreed("refus")).containsExactly("refusals missed"));
+        assertThat(agreed("refus")).containsExactly("refusals missed");
     }
 
     @Test
@@ -102,6 +100,18 @@ class LoggedNewsTest {
         List<String> told = agreed("refus");
         OpenBug.breaks(
                 "Only the owner's refusals are taken.", () -> assertThat(told).isNotEmpty());
+    }
+
+    @Test
+    void aSiteThatRefusesNowAndThenHasOneAlarm() throws Exception {
+        cluster.declare(0, 0, TestCluster.declaration(1, 500));
+        for (int viewer = 2; viewer < 5; viewer++) {
+            agent.request(viewer, 7);
+            cluster.run(40_000);
+        }
+        cluster.run(60_000);
+
+        assertThat(agreed("site_refusing")).containsExactly("site_refusing began", "site_refusing ended");
     }
 
     private void replaceTheOwner() {

@@ -248,6 +248,21 @@ class RecordedEventsTest {
     }
 
     @Test
+    void anAlarmThatFlapsPushesNoTakeoverOrBudgetOutOfAStory() {
+        three.commit(0, SiteRecord.newBuilder().setBudget(Budgets.of(50_000)));
+        for (int flap = 0; flap < 5; flap++) {
+            three.cutOff.add(0);
+            three.pass(2);
+            three.cutOff.clear();
+            three.pass(2);
+        }
+
+        assertThat(three.ask().siteEvents(three.wallMs, 2, 0))
+                .extracting(PastEvent::getKind)
+                .containsExactly(Kind.BUDGET, Kind.ALARM, Kind.ALARM_ENDED);
+    }
+
+    @Test
     void anOpeningTellsOfACutThatCameAndWentBeforeIt() {
         SiteSnapshot opening = three.ledgers[0].snapshot().toBuilder()
                 .setVersion(2000)

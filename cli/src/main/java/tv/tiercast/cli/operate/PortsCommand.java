@@ -98,6 +98,7 @@ public final class PortsCommand extends ClientCommand {
                     + " MiB even when it is compressed; send some of the sites in another upload");
         }
         PortsUploaded answer = client.call(PortsEndpoints.UPLOAD, request);
+        answer.getNotesList().forEach(note -> progress("warning: " + note));
         Map<Integer, PortsState.State> fates = awaitSites(client, answer);
         show(answer, (uploaded, screen) -> printOutcomes(uploaded.getSitesList(), fates, screen));
         return answer.getSitesList().stream().anyMatch(PortsOutcome::hasError)

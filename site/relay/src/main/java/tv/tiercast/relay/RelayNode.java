@@ -1,5 +1,6 @@
 package tv.tiercast.relay;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ListMultimap;
@@ -289,7 +290,7 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
     private void reviewFaults() {
         List<String> found = new ArrayList<>(platform.refusedFiles());
         ListMultimap<String, Long> dark = showings.dark();
-        darkViewers = List.copyOf(dark.values());
+        darkViewers = Stream.concat(dark.values().stream(), showings.obstructed().stream()).distinct().toList();
         dark.keySet().forEach(cause -> found.add("boxes get nothing, since the relay's machine cannot send: " + cause));
         MulticastSwitch.name(found, "boxes get the slate in place of", showings.obstacles());
         MulticastSwitch.name(

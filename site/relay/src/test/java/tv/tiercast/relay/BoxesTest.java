@@ -265,11 +265,13 @@ class BoxesTest {
         rig.run(7_000);
         assertThat(rig.seenOn("two")).containsExactly(SLATE);
         assertThat(rig.faults).singleElement().asString().contains("channel 2", "it is scrambled");
+        assertThat(rig.dark).hasSize(1);
 
         rig.damage.clear();
         rig.run(2_000);
         assertThat(rig.seenOn("two")).containsExactly(2);
         assertThat(rig.faults).isEmpty();
+        assertThat(rig.dark).isEmpty();
     }
 
     @ParameterizedTest

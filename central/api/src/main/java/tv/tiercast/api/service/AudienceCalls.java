@@ -100,8 +100,10 @@ public final class AudienceCalls {
                     .setParked(figures.getParked() + (tier.getKbps() == 0 ? tier.getViewers() : 0))
                     .setLoadKbps(figures.getLoadKbps() + tier.getSites() * tier.getKbps());
         }
-        return figures.setPeakViewers(total.peakViewers())
-                .setPeakMs(total.peakMs())
+        // The running minute may have grown between the two questions.
+        boolean peaksNow = figures.getViewers() > total.peakViewers();
+        return figures.setPeakViewers(peaksNow ? figures.getViewers() : total.peakViewers())
+                .setPeakMs(peaksNow ? lastTiers.get(0).getMinuteMs() : total.peakMs())
                 .setMeanViewers(Math.round(10.0 * total.viewerMinutes() / Math.max(1, taken)) / 10.0)
                 .build();
     }

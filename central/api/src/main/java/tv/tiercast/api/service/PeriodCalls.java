@@ -1,5 +1,7 @@
 package tv.tiercast.api.service;
 
+import java.util.Set;
+import java.util.Comparator;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +46,11 @@ public final class PeriodCalls {
         HistoryAccess.Period period = asked.fromWholeMinute();
         Investigation past = history.open(history.sites(request.getSites(), request.getRegion()), period);
         List<PastEvent> events = past.siteEvents(period.toMs() - 1, LISTED_EVENTS + 1, 0);
+        // Alarms give way first, since they follow from the others.
+        Set<PastEvent> listed = Lists.reverse(events).stream()
+                .sorted(Comparator.comparing(event -> event.getKind() == PastEvent.Kind.ALARM || event.getKind() == PastEvent.Kind.ALARM_ENDED))
+                .limit(LISTED_EVENTS)
+                .collect(Collectors.toSet());
         return SiteTimeline.newBuilder()
                 .setFromMs(period.fromMs())
                 .setToMs(period.toMs())
@@ -51,7 +58,7 @@ public final class PeriodCalls {
                 .addAllSteps(past.timeline(stepMs))
                 .setHasEarlierEvents(events.size() > LISTED_EVENTS)
                 .addAllEvents(events.stream()
-                        .skip(events.size() > LISTED_EVENTS ? 1 : 0)
+                        .filter(listed::contains)
                         .map(event -> PastExplanations.told(event, history.index()))
                         .toList())
                 .addAllGaps(past.gaps())

@@ -1,5 +1,7 @@
 package tv.tiercast.api.service;
 
+import java.util.TreeSet;
+import tv.tiercast.core.lineup.Packages;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -71,15 +73,23 @@ public final class PortsUploads {
                 upload.getPackedCount() == 0 ? read(upload, answer::addNotes) : packedIn(upload);
         Map<Integer, Kept> kept = queries.kept(tables.keySet());
         List<Planned> plans = new ArrayList<>();
+        Set<String> packages = new TreeSet<>();
         tables.forEach((site, packed) -> {
             PortsOutcome.Builder outcome = answer.addSitesBuilder().setSite(site);
             try {
-                plan(packed, kept.get(site), upload.getAllowRemoval(), outcome)
+                List<PortRow> rows = PackedPorts.unpack(packed);
+                rows.forEach(row -> packages.addAll(row.getLinePackagesList()));
+                plan(packed, rows, kept.get(site), upload.getAllowRemoval(), outcome)
                         .ifPresent(write -> plans.add(new Planned(write, outcome)));
             } catch (BadInputException e) {
                 throw new BadInputException("site " + site + ": " + e.getMessage(), e);
             }
         });
+        // It is no error, since a table may be uploaded before the network that has its packages.
+        packages.removeAll(Packages.of(backend.index().lineup()).names());
+        if (!packages.isEmpty()) {
+            answer.addNotes("the network has no package " + Concerns.few(List.copyOf(packages)) + ", so that allows its lines no channel");
+        }
         if (!upload.getAllowRemoval()) {
             requireNoDamage(plans);
         }
@@ -117,8 +127,7 @@ public final class PortsUploads {
 
     /** Fills in the outcome, and returns what there is to store. */
     private Optional<PortsWrite> plan(
-            ByteString packed, @Nullable Kept kept, boolean allowRemoval, PortsOutcome.Builder outcome) {
-        List<PortRow> rows = PackedPorts.unpack(packed);
+            ByteString packed, List<PortRow> rows, @Nullable Kept kept, boolean allowRemoval, PortsOutcome.Builder outcome) {
         outcome.setViewers(rows.size());
         if (kept == null) {
             outcome.setState(State.NOT_STORED).setError("the site's shard has no quorum");

@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.protocol.ledger.PlannedStart.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,6 +48,11 @@ public final class Replanner {
     interface NextBudget {
         long kbps(int site, Budget present);
 
+        /** What it would have without the change, if that is more than today: a cut of today's may have ended by then. */
+        default long otherwiseKbps(Budget present) {
+            return 0;
+        }
+
         /** The region whose rules the site follows under the change. */
         default String region(SiteSummary site) {
             return site.getRegion();
@@ -63,8 +69,17 @@ public final class Replanner {
         }
     }
 
-    /** A budget at a time to come. */
-    record Later(NextBudget budget, long atWallMs) implements NextBudget {
+    /** A budget at a time to come. It takes the place of what its source has planned so far. */
+    record Later(NextBudget budget, long atWallMs, String source) implements NextBudget {
+        @Override
+        public long otherwiseKbps(Budget present) {
+            Declaration own = Budgets.find(present, source);
+            Budget others = own != null && PlannedBudgets.stageOf(own) == Stage.DUE
+                    ? Budgets.withdraw(present, source, Long.MAX_VALUE)
+                    : present;
+            return atWallMs == 0 ? 0 : Budgets.effectiveKbps(PlannedBudgets.at(atWallMs, others));
+        }
+
         @Override
         public long kbps(int site, Budget present) {
             return budget.kbps(site, present);
@@ -114,7 +129,7 @@ public final class Replanner {
                     ? declaredKbps
                     : Math.min(declaredKbps, index.site(site).getUplinkKbps());
         };
-        Impact impact = impact(index, figures.keySet(), index.lineup(), new Later(budget, atMs));
+        Impact impact = impact(index, figures.keySet(), index.lineup(), new Later(budget, atMs, request.getSource()));
         if (!impact.getUnreported().isEmpty()) {
             throw ApiException.unavailable(
                     Explanations.unreported(impact.getUnreported()) + ", so their audience is unknown");

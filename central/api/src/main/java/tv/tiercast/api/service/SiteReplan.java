@@ -19,7 +19,8 @@ import tv.tiercast.protocol.ledger.Reason;
 
 /**
  * One site, rehearsed twice with the live planner: as things are, and under a change. A viewer counts as moved only if
- * the change is what moves it. A cut is judged by its first record, and a rise once its hold has passed.
+ * the change is what moves it. A cut is judged by its first record, and a rise once its hold has passed. A later change
+ * starts from the site as it will have recovered by then.
  */
 final class SiteReplan {
     private static final int LISTED_MOVES = 10;
@@ -31,12 +32,20 @@ final class SiteReplan {
 
     SiteReplan(
             SiteSummary site,
-            SiteCopy copy,
+            SiteCopy today,
             Lineup present,
             Lineup next,
             Replanner.NextBudget nextBudget,
             long wallMs) {
-        Ledger ledger = Ledger.fromSnapshot(copy.getLedger());
+        Ledger delivered = Ledger.fromSnapshot(today.getLedger());
+        long otherwiseKbps = nextBudget.otherwiseKbps(today.getDueBudget());
+        boolean recovers = otherwiseKbps > delivered.budgetKbps();
+        SiteCopy copy = recovers ? SiteCalls.withLikelyLinks(today, delivered) : today;
+        Ledger ledger = delivered;
+        if (recovers) {
+            ledger = WhatIfPlanner.of(copy, present, site.getRegion(), wallMs, otherwiseKbps, true);
+            copy = copy.toBuilder().setLedger(ledger.snapshot()).build();
+        }
         long budgetKbps = nextBudget.kbps(site.getSite(), copy.getDueBudget());
         boolean rise = budgetKbps > ledger.budgetKbps();
         SiteCopy likely = SiteCalls.withLikelyLinks(copy, ledger);
@@ -86,10 +95,10 @@ final class SiteReplan {
                 .setForcedUp(forcedUp)
                 .setBudgetKbps(budgetKbps)
                 .setBudgetNowKbps(copy.getState().getBudgetKbps())
-                .setUnmeasured(copy.getLinksList().stream()
+                .setUnmeasured(today.getLinksList().stream()
                         .filter(link -> !LinkState.isFresh(link))
                         .count())
-                .setCommittedNowKbps(ledger.loadKbps())
+                .setCommittedNowKbps(delivered.loadKbps())
                 .setCommittedKbps(changesNothing ? ledger.loadKbps() : after.loadKbps())
                 .setNeedKbps(
                         Offline.of(own, ledger, links, copy.getRefusedList()).needKbps())

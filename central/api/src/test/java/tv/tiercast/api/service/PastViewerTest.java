@@ -40,6 +40,19 @@ class PastViewerTest {
         assertThat(budgets).map(budget -> budget.hasEndedCut(minute)).containsExactly(false, false, true);
     }
 
+    @Test
+    void aForwarderThatWasDownIsTheReasonOnlyWhileViewersWereDark() {
+        List<PastEvent> outage = List.of(
+                event(10, Kind.ALARM).setDetail("forwarder_down").build(),
+                event(20, Kind.ALARM_ENDED).setDetail("forwarder_down").build());
+        TimelineStep dark = TimelineStep.newBuilder().setDark(3).build();
+
+        assertThat(List.of(5, 15, 25))
+                .map(atMs -> PastExplanations.blackout(atMs, outage, dark).contains("no picture"))
+                .containsExactly(false, true, false);
+        assertThat(PastExplanations.blackout(15, outage, TimelineStep.getDefaultInstance())).isEmpty();
+    }
+
     private static PastEvent.Builder event(long atMs, Kind kind) {
         return PastEvent.newBuilder().setAtMs(atMs).setKind(kind);
     }

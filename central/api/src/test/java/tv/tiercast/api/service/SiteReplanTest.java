@@ -144,7 +144,7 @@ class SiteReplanTest {
                 .build();
 
         assertThat(List.of(4_999, 5_000))
-                .map(atMs -> new Replanner.Later((site, now) -> BUDGET_KBPS, atMs))
+                .map(atMs -> new Replanner.Later((site, now) -> BUDGET_KBPS, atMs, ""))
                 .map(later -> new SiteReplan(SiteSummary.getDefaultInstance(), copy, ruled, ruled, later, 0))
                 .map(replan -> replan.impact().getLowered() > 0)
                 .containsExactly(false, true);
@@ -177,12 +177,11 @@ class SiteReplanTest {
                 .addAllLinks(Collections.nCopies(ledger.size(), FAST))
                 .build();
 
-        Replanner.Later planned = new Replanner.Later((site, now) -> BUDGET_KBPS / 3, 5_000);
+        Replanner.Later planned = new Replanner.Later((site, now) -> BUDGET_KBPS / 3, 5_000, "");
         SiteImpact impact = new SiteReplan(SiteSummary.getDefaultInstance(), copy, lineup, lineup, planned, 0).impact();
 
-        OpenBug.breaks(
-                "A preview of a later time compares with today's budget, and not with the one that will stand then.",
-                () -> assertThat(impact.getLowered() + impact.getParked()).isPositive());
+        assertThat(impact.getLowered() + impact.getParked()).isPositive();
+        assertThat(impact.getRaised()).isZero();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package tv.tiercast.config.table;
 
+import static tv.tiercast.config.table.ExportCells.isGiven;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -38,12 +39,6 @@ public final class PortsReader {
     private static final String IGMP_DEVICE = "igmp_device";
     private static final String PACKAGES = "line_packages";
     private static final int MAX_ROWS = 6_000_000;
-
-    /** What databases write for an empty cell. */
-    private static final Set<String> NULLS = Set.of("NULL", "\\N");
-
-    /** What else stands for a missing port. In the other columns, these may mean something. */
-    private static final Set<String> NO_PORTS = Set.of("null", "N/A", "n/a", "#N/A", "-");
 
     private final Path file;
     private final String text;
@@ -178,7 +173,7 @@ public final class PortsReader {
     private void forEachLine(Table table, Consumer<Row> whole, Consumer<Row> leftOut) {
         LongList halfEmpty = new LongArrayList();
         table.forEach(row -> {
-            if (isGiven(row, VIEWER) && isGiven(row, PORT) && !NO_PORTS.contains(row.text(PORT))) {
+            if (isGiven(row, VIEWER) && ExportCells.hasPort(row)) {
                 whole.accept(row);
             } else {
                 halfEmpty.add(row.line());
@@ -207,10 +202,6 @@ public final class PortsReader {
             parsed.mergeFrom(named);
         }
         return parsed.build();
-    }
-
-    private static boolean isGiven(Row row, String column) {
-        return row.has(column) && !NULLS.contains(row.text(column));
     }
 
     private static PortRow withPackages(String cell) {

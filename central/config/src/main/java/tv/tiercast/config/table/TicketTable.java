@@ -1,5 +1,9 @@
 package tv.tiercast.config.table;
 
+import static tv.tiercast.config.table.ExportCells.isGiven;
+import java.util.Map;
+import java.util.HashMap;
+import tv.tiercast.protocol.Concerns;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,20 +27,36 @@ public final class TicketTable {
     public static List<Holder> read(Path file, Holder usual, Consumer<String> warnings) {
         List<Holder> holders = new ArrayList<>();
         Table table = Table.open(file, HEADINGS, warnings);
+        Map<List<Object>, Holder> byViewer = new HashMap<>();
+        List<Long> leftOut = new ArrayList<>();
         table.forEach(row -> {
+            if (!isGiven(row, "viewer")) {
+                leftOut.add((long) row.line());
+                return;
+            }
             if (holders.size() == MAX_ROWS) {
                 throw row.error("a table may have at most " + MAX_ROWS + " tickets");
             }
-            if (!row.has("site") && usual.site.isEmpty()) {
+            if (!isGiven(row, "site") && usual.site.isEmpty()) {
                 throw row.error("the viewer has no site; fill the column site, or give --site");
             }
-            holders.add(new Holder(
+            Holder holder = new Holder(
                     row.identifier("viewer"),
-                    row.text("site", usual.site),
-                    row.has("priority") ? ViewerTable.priorityIn(row) : usual.priority,
-                    row.text("port", usual.port),
-                    row.has("packages") ? row.parse("packages", PackageNames::in) : usual.packages));
+                    isGiven(row, "site") ? row.text("site") : usual.site,
+                    isGiven(row, "priority") ? ViewerTable.priorityIn(row) : usual.priority,
+                    ExportCells.hasPort(row) ? row.text("port") : usual.port,
+                    isGiven(row, "packages") ? row.parse("packages", PackageNames::in) : usual.packages);
+            // Only a viewer's newest ticket counts, so the other rows would be lost.
+            Holder other = byViewer.put(List.of(holder.viewer, holder.site), holder);
+            if (other != null && !other.equals(holder)) {
+                throw row.error("viewer " + holder.viewer + " is listed twice, with "
+                        + (other.packages.equals(holder.packages) ? "another priority or port" : "other packages; name them all in one row"));
+            }
+            holders.add(holder);
         });
+        if (!leftOut.isEmpty()) {
+            warnings.accept(file + ": left out the lines without a viewer: " + Concerns.few(leftOut));
+        }
         return holders;
     }
 }

@@ -12,11 +12,6 @@ final class NewsLog {
     /** An agent that gets its site back repeats its refusals, so those of a few former owners are remembered. */
     private static final int KEPT_SERIES = 8;
 
-    /** Messages that were held up can end a cut-off though their sender is gone. By then it has reported, or is cut off again. */
-    private static final long REPORTED_WITHIN_MS = 5_000;
-
-    private static final String CUT_OFF = SiteAlarm.SITE_CUT_OFF.label();
-
     private NotedNews noted = NotedNews.getDefaultInstance();
 
     NotedNews noted() {
@@ -33,13 +28,6 @@ final class NewsLog {
                 .mapToLong(NotedNews.Series::getLastNumber)
                 .findFirst()
                 .orElse(0);
-    }
-
-    /** Only an owner reports its refusals, so one that is replaced while cut off never does. */
-    void onNewOwner(int site, long wallMs, Chronicler chronicler) {
-        if (noted.getAlarmsList().contains(CUT_OFF) || wallMs - noted.getBackWallMs() < REPORTED_WITHIN_MS) {
-            chronicler.onRefusalsMissed(site, wallMs);
-        }
     }
 
     void apply(int site, SiteNews news, long wallMs, Chronicler chronicler) {
@@ -61,8 +49,7 @@ final class NewsLog {
         }
 
         NotedNews.Builder next = NotedNews.newBuilder()
-                .addAllAlarms(news.getAlarmsList())
-                .setBackWallMs(before.contains(CUT_OFF) ? wallMs : noted.getBackWallMs());
+                .addAllAlarms(news.getAlarmsList());
         if (last != 0) {
             next.addSeriesBuilder().setId(news.getRefusalSeries()).setLastNumber(last);
         }

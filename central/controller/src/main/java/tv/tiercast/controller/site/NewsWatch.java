@@ -17,12 +17,18 @@ final class NewsWatch {
     /** A site that runs has reached a new replica by then. */
     private static final long HEARD_WITHIN_MS = 10_000;
 
+    /** A full site refuses only now and then, and one shortage should be one alarm. */
+    private static final long REFUSING_FOR_MS = 60_000;
+
+    private static final String REFUSING = SiteAlarm.SITE_REFUSING.label();
+
     private final NewsLog log;
     private final SiteHost host;
     private final SiteReports reports;
     private final WriteQueue queue;
     private long listensSinceMs = Long.MAX_VALUE;
     private long lookAtMs = Long.MIN_VALUE;
+    private long refusingUntilMs = Long.MIN_VALUE;
 
     NewsWatch(NewsLog log, SiteHost host, SiteReports reports, WriteQueue queue) {
         this.log = log;
@@ -59,6 +65,11 @@ final class NewsWatch {
             return noted;
         }
         Set<String> names = SiteAlarm.namesAt(state, host.node().clock().likeliestMs());
+        if (names.contains(REFUSING)) {
+            refusingUntilMs = host.nowMs() + REFUSING_FOR_MS;
+        } else if (noted.contains(REFUSING) && host.nowMs() < refusingUntilMs) {
+            names.add(REFUSING);
+        }
         if (!state.getConnected()) {
             noted.stream().filter(SiteAlarm::mayBeAConcern).forEach(names::add);
         }

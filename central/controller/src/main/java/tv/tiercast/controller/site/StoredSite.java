@@ -374,7 +374,10 @@ public final class StoredSite implements SiteView {
             owner = new OwnerContact(host, host.isLeading());
             policy.onGranted(id(), owner());
             survey.onNewOwner();
-            log.news.onNewOwner(id(), wallMs, host.node().chronicler());
+            if (epoch != 0) {
+                // Only an owner reports its refusals, so its last ones go with it.
+                host.node().chronicler().onRefusalsMissed(id(), wallMs);
+            }
         }
         agents.send(grant);
     }

@@ -134,9 +134,12 @@ public final class Investigation {
         return events;
     }
 
-    /** The same for the sites' budgets, alarms and takeovers. */
+    /** The same for the sites' alarms, and as many again for their budgets and takeovers, which no alarm can crowd out. */
     public List<PastEvent> siteEvents(long momentMs, int before, int after) {
-        return around(about(Inquiry.Subject.SITE_EVENTS), momentMs, before, after);
+        return Stream.of(false, true)
+                .flatMap(alarms -> around(about(Inquiry.Subject.SITE_EVENTS).setAlarms(alarms), momentMs, before, after).stream())
+                .sorted(EventOrder.AS_HAPPENED)
+                .toList();
     }
 
     /** The first events that were learnt of in a part of the period. */

@@ -90,7 +90,7 @@ public final class Transport {
     }
 
     public static IoHandlerFactory ioHandlers() {
-        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return EPOLL ? loop -> new SteadyEpoll(EpollIoHandler.newFactory().newHandler(loop)) : NioIoHandler.newFactory();
     }
 
     public static Class<? extends ServerChannel> serverChannel() {

@@ -1,5 +1,6 @@
 package tv.tiercast.relay.play;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.LinkedListMultimap;
@@ -76,6 +77,16 @@ public final class Showings {
             }
         }
         return dark;
+    }
+
+    /** The viewers that get the slate for such a tier. */
+    public List<Long> obstructed() {
+        long nowMs = loop.nowMs();
+        return all.stream()
+                .filter(each -> each.obstacle(nowMs).isPresent())
+                .flatMap(each -> Stream.ofNullable(each.viewer()))
+                .map(ProxyViewer::number)
+                .toList();
     }
 
     /** Whether it has had fewer than half of its ticks since the last call, which was this long ago. */
