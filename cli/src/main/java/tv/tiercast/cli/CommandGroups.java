@@ -1,6 +1,5 @@
 package tv.tiercast.cli;
 
-import tv.tiercast.cli.up.DownCommand;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +47,7 @@ import tv.tiercast.cli.operate.TicketCommand;
 import tv.tiercast.cli.operate.TimelineCommand;
 import tv.tiercast.cli.operate.WhatIfCommand;
 import tv.tiercast.cli.operate.WhyCommand;
+import tv.tiercast.cli.up.DownCommand;
 import tv.tiercast.cli.up.UpCommand;
 import tv.tiercast.cli.viewer.WatchCommand;
 
@@ -71,7 +71,8 @@ final class CommandGroups {
                             EnrolmentCommand.class,
                             InitCommand.class,
                             ControllerCommand.class,
-                            UpCommand.class, DownCommand.class,
+                            UpCommand.class,
+                            DownCommand.class,
                             AgentCommand.class,
                             ForwarderCommand.class,
                             RelayCommand.class,

@@ -52,7 +52,9 @@ public final class Main {
     private static void startProgramsWithoutTheJdksHelper() {
         if (System.getProperty("os.name").equals("Linux")) {
             System.getProperties()
-                    .putIfAbsent("jdk.lang.Process.launchMechanism", Runtime.version().feature() < 25 ? "VFORK" : "FORK");
+                    .putIfAbsent(
+                            "jdk.lang.Process.launchMechanism",
+                            Runtime.version().feature() < 25 ? "VFORK" : "FORK");
         }
     }
 

@@ -1,10 +1,10 @@
 package tv.tiercast.cli.up;
 
 import com.google.common.collect.Lists;
-import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;

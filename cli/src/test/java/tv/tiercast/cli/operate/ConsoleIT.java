@@ -414,9 +414,10 @@ class ConsoleIT {
         browser.click("#sign-out");
         browser.find("input[type=password]").sendKeys("tct_wrong\n");
         browser.shows("main output", "no quorum");
-        assertThat(browser.script("return sessionStorage.length")).as("a token that may be good is kept").isEqualTo(1L);
-        browser.find("input[type=password]")
-                .sendKeys(cluster.profile().consoleUrl(0) + "\n");
+        assertThat(browser.script("return sessionStorage.length"))
+                .as("a token that may be good is kept")
+                .isEqualTo(1L);
+        browser.find("input[type=password]").sendKeys(cluster.profile().consoleUrl(0) + "\n");
         browser.shows("#sites", "harbour");
         cluster.kill(0);
         browser.shows("#trouble", "Controller 0 does not answer.*could reach no other");

@@ -86,7 +86,9 @@ class HistoryIT {
             browser.click("main a[href*='timeline']");
             browser.shows("main", "Timeline of site 0(?s).*declared by operator");
             browser.find(".chart .line.parking");
-            assertThat(browser.find(".chart").getSize().getHeight()).as("at its first draw").isBetween(190, 210);
+            assertThat(browser.find(".chart").getSize().getHeight())
+                    .as("at its first draw")
+                    .isBetween(190, 210);
             browser.click("summary");
             browser.shows("details[open]", "Lowest budget(?s).*\\d\\d:\\d\\d\\s+0 kbit/s");
             cluster.tiercast.run("channel", 1, "--disable-tier", 1800);

@@ -39,7 +39,8 @@ class SupervisedNodesIT {
                     "{address: 127.0.0.1, folder: site, keys: keys, controllers: '%s', forwarder: {listen: '%s'}, agent: {listen: '%s'}}"
                             .formatted("127.0.0.1:1", cluster.forwarder, cluster.agent));
             String copy = "mkdir jdk; cp -a \"$0/bin\" \"$0/conf\" \"$0/lib\" jdk";
-            tiercast.startProgram(List.of("sh", "-ec", copy, System.getProperty("java.home"))).ends(0);
+            tiercast.startProgram(List.of("sh", "-ec", copy, System.getProperty("java.home")))
+                    .ends(0);
             Distribution.Command up = tiercast.startProgram(List.of(
                     "env", "JAVA_HOME=" + home.resolve("jdk"), Distribution.LAUNCHER.toString(), "up", "site.yaml"));
             started(up, "Started forwarder");
@@ -47,7 +48,8 @@ class SupervisedNodesIT {
 
             Files.delete(home.resolve("jdk/lib/jspawnhelper"));
             agent.destroyForcibly();
-            assertThat(up.says("(?s)has ended.*?(Started|Cannot start) agent").group(1)).isEqualTo("Started");
+            assertThat(up.says("(?s)has ended.*?(Started|Cannot start) agent").group(1))
+                    .isEqualTo("Started");
             started(up, "(?s)has ended.*?Started agent");
             tiercast.start("down", "site").ends(1).says("another 'tiercast up' is using site");
 

@@ -60,7 +60,8 @@ public record TsProgram(
 
     /** Itself if it has no sound. */
     TsProgram withoutPictures() {
-        List<ProgramTrack> others = tracks.stream().filter(track -> !track.isVideo()).toList();
+        List<ProgramTrack> others =
+                tracks.stream().filter(track -> !track.isVideo()).toList();
         return others.stream()
                 .filter(ProgramTrack::isSound)
                 .findFirst()

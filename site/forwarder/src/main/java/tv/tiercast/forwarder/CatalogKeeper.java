@@ -1,8 +1,7 @@
 package tv.tiercast.forwarder;
 
-import com.google.common.collect.ArrayListMultimap;
-import tv.tiercast.protocol.ticket.PackageNames;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -19,6 +18,7 @@ import tv.tiercast.protocol.forwarder.SavedCatalog;
 import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SealedCatalogs;
+import tv.tiercast.protocol.ticket.PackageNames;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Platform;
 
@@ -64,8 +64,9 @@ final class CatalogKeeper {
     private ChannelGuide readGuide() {
         ChannelGuide.Builder read = ChannelGuide.newBuilder();
         ListMultimap<Integer, String> packages = ArrayListMultimap.create();
-        newest().getPackagesList().forEach(each -> each.getChannelsList()
-                .forEach(number -> packages.put(number, PackageNames.of(each.getName()))));
+        newest().getPackagesList()
+                .forEach(each -> each.getChannelsList()
+                        .forEach(number -> packages.put(number, PackageNames.of(each.getName()))));
         for (ChannelConfig channel : newest().getChannelsList()) {
             ChannelGuide.Entry.Builder entry = ChannelGuide.Entry.newBuilder()
                     .setName(channel.getName())

@@ -1,6 +1,5 @@
 package tv.tiercast.relay;
 
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ListMultimap;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -188,7 +188,8 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
 
     private void openDoor(BoxLines served, RelayNotes notes) {
         if (door != null) {
-            Phones opened = new Phones(loop, agent, stalls, showings, settings, () -> guide, served::hasViewer, this, platform::wallMs);
+            Phones opened = new Phones(
+                    loop, agent, stalls, showings, settings, () -> guide, served::hasViewer, this, platform::wallMs);
             opened.resume(notes.getPhonesList());
             door.open(call -> loop.execute(() -> opened.onCall(call)));
             phones = opened;
@@ -290,7 +291,9 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
     private void reviewFaults() {
         List<String> found = new ArrayList<>(platform.refusedFiles());
         ListMultimap<String, Long> dark = showings.dark();
-        darkViewers = Stream.concat(dark.values().stream(), showings.obstructed().stream()).distinct().toList();
+        darkViewers = Stream.concat(dark.values().stream(), showings.obstructed().stream())
+                .distinct()
+                .toList();
         dark.keySet().forEach(cause -> found.add("boxes get nothing, since the relay's machine cannot send: " + cause));
         MulticastSwitch.name(found, "boxes get the slate in place of", showings.obstacles());
         MulticastSwitch.name(

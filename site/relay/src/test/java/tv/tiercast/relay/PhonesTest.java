@@ -1,8 +1,5 @@
 package tv.tiercast.relay;
 
-import java.time.Instant;
-import com.google.common.collect.Iterables;
-import tv.tiercast.client.receive.TierCache;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.relay.phone.PhoneCall.Kind.HLS_PLAYLIST;
 import static tv.tiercast.relay.phone.PhoneCall.Kind.HLS_SEGMENT;
@@ -11,8 +8,10 @@ import static tv.tiercast.relay.phone.PhoneCall.Kind.LIST_OF_HLS;
 import static tv.tiercast.relay.phone.PhoneCall.Kind.LIST_OF_TS;
 import static tv.tiercast.relay.phone.PhoneCall.Kind.TS;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.client.receive.PacedPlayer;
+import tv.tiercast.client.receive.TierCache;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.TicketTerm;
@@ -299,7 +299,8 @@ class PhonesTest {
         Reply stream = call(TS, 2, TICKET);
         Ticket wrong = new SiteKey(0, MasterKeys.generate(1, () -> 2)).issue(7, Priority.STANDARD, 0);
 
-        assertThat(List.of(head(TS, 3, TICKET), head(TS, 999, TICKET), head(TS, 3, wrong), head(HLS_PLAYLIST, 3, TICKET)))
+        assertThat(List.of(
+                        head(TS, 3, TICKET), head(TS, 999, TICKET), head(TS, 3, wrong), head(HLS_PLAYLIST, 3, TICKET)))
                 .containsExactly(200, 404, 403, 409);
         assertThat(stream.shownAfter(2_000)).isEqualTo(2);
         assertThat(rig.agent.requests).containsExactly("7:2");
@@ -307,9 +308,12 @@ class PhonesTest {
 
     @Test
     void aListHasOnlyTheChannelsOfItsTicketsPackages() {
-        rig.guide.putChannels(2, rig.guide.getChannelsOrThrow(2).toBuilder().addPackages("news").build());
+        rig.guide.putChannels(
+                2,
+                rig.guide.getChannelsOrThrow(2).toBuilder().addPackages("news").build());
         rig.run(1_000);
-        Ticket news = ScriptedAgent.KEY.issue(7, Priority.STANDARD, TicketTerm.getDefaultInstance(), "", List.of("news"));
+        Ticket news =
+                ScriptedAgent.KEY.issue(7, Priority.STANDARD, TicketTerm.getDefaultInstance(), "", List.of("news"));
 
         assertThat(call(LIST_OF_TS, 0, news).text().lines().filter(line -> line.startsWith("https")))
                 .containsExactly("https://relay/channels/2.ts?ticket=" + news.toText());
@@ -327,7 +331,8 @@ class PhonesTest {
 
         assertThat(Long.parseLong(tag(back, "DISCONTINUITY-SEQUENCE")))
                 .isGreaterThan(Long.parseLong(tag(first, "DISCONTINUITY-SEQUENCE")));
-        assertThat(Duration.between(Instant.parse(tag(first, "PROGRAM-DATE-TIME")), Instant.parse(tag(back, "PROGRAM-DATE-TIME"))))
+        assertThat(Duration.between(
+                        Instant.parse(tag(first, "PROGRAM-DATE-TIME")), Instant.parse(tag(back, "PROGRAM-DATE-TIME"))))
                 .isBetween(Duration.ofSeconds(25), Duration.ofSeconds(26));
     }
 
@@ -344,7 +349,8 @@ class PhonesTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void segmentsGoOnWhileThePicturesPauseAndRadioHasNone(boolean radio) {
-        rig.guide.putChannels(2, rig.guide.getChannelsOrThrow(2).toBuilder().setRadio(radio).build());
+        rig.guide.putChannels(
+                2, rig.guide.getChannelsOrThrow(2).toBuilder().setRadio(radio).build());
         rig.run(1_000);
         call(HLS_START, 2, TICKET);
         rig.run(6_000);

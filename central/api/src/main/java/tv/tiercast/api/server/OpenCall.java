@@ -1,12 +1,12 @@
 package tv.tiercast.api.server;
 
-import tv.tiercast.controller.operator.CallSender;
-import java.util.concurrent.TimeUnit;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.util.BufferUtil;
+import tv.tiercast.controller.operator.CallSender;
 
 /**
  * Tells whether anybody still waits for a call whose body has been read. A caller that gives up closes its connection,

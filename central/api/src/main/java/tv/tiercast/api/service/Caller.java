@@ -1,8 +1,7 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.controller.operator.CallSender;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import tv.tiercast.controller.operator.CallSender;
 
 /**
  * Whoever waits for the call on this thread. One that has given up may have made a later call elsewhere, which this one

@@ -97,7 +97,8 @@ final class Explanations {
                                 + ", and no other group arrives to show that the uplink works. The fault is in the uplink, or in"
                                 + " the tier's encoder or address.";
                     case Concerns.NO_PORT -> "it is not in the ports table of its site's forwarder.";
-                    case "relay" -> "its site's relay is down, cannot send to it, or cannot play its tier, as when that is scrambled.";
+                    case "relay" ->
+                        "its site's relay is down, cannot send to it, or cannot play its tier, as when that is scrambled.";
                     default -> "its port is not on the site's bridge, or does not take its group.";
                 }
                 + " See the alarm " + cause.alarm() + ".";

@@ -1,12 +1,12 @@
 package tv.tiercast.api.service;
 
 import java.util.List;
-import tv.tiercast.controller.query.SiteAlarm;
-import tv.tiercast.core.fit.ViewerFit;
 import java.util.Optional;
 import tv.tiercast.api.model.ToldEvent;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.query.SiteAlarm;
+import tv.tiercast.core.fit.ViewerFit;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Pictures;
@@ -66,11 +66,16 @@ final class PastExplanations {
                 ? ""
                 : " (" + Pictures.label(ladder.config().getTiers(tier)) + ", score "
                         + Units.roundedScore(ladder.score(device, tier, event.getLossPpm() / 1e6)) + ")";
-        boolean poor = !picture.isEmpty() && ladder != null && !ViewerFit.reaches(
-                ladder.score(device, tier, event.getLossPpm() / 1e6), index.lineup().minScore(Priorities.rank(event.getPriority())));
+        boolean poor = !picture.isEmpty()
+                && ladder != null
+                && !ViewerFit.reaches(
+                        ladder.score(device, tier, event.getLossPpm() / 1e6),
+                        index.lineup().minScore(Priorities.rank(event.getPriority())));
         return who + " on " + channel + " at " + event.getKbps() + " kbit/s" + picture
                 + (!event.getRationed()
-                        ? (poor ? ", below the minimum score: its own reports or its channel's tiers allowed no better, as far as is known" : "")
+                        ? (poor
+                                ? ", below the minimum score: its own reports or its channel's tiers allowed no better, as far as is known"
+                                : "")
                         : holding
                                 ? ", below its goal until its site's hold after a cut had passed"
                                 : ", which its site's budget kept below its goal")
@@ -90,7 +95,8 @@ final class PastExplanations {
     /** What its site's minute adds to that. */
     static String site(TimelineStep minute) {
         boolean steady = minute.getLowestBudgetKbps() == Math.round(minute.getBudgetKbps());
-        return (steady ? " In that minute" : " The budget changed in that minute. Before and after that together,") + " the site carried " + mbps(minute.getLoadKbps()) + " Mbit/s and needed "
+        return (steady ? " In that minute" : " The budget changed in that minute. Before and after that together,")
+                + " the site carried " + mbps(minute.getLoadKbps()) + " Mbit/s and needed "
                 + mbps(minute.getNeedKbps()) + " Mbit/s, on average."
                 + (minute.getDark() > 0 ? " Viewers there had a tier and yet no picture; see the alarms." : "")
                 + (minute.getSitesCutOff() > 0

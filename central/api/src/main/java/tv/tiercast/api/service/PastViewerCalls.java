@@ -113,7 +113,10 @@ public final class PastViewerCalls {
         SiteConfig config = index.find(site);
         return answer.setSite(site)
                 .setSiteName(config == null ? "" : config.getName())
-                .setExplanation((answer.getPlace().getKbps() > 0 ? PastExplanations.blackout(atMs, ofSite, answer.getSiteMinute()) : "") + words
+                .setExplanation((answer.getPlace().getKbps() > 0
+                                ? PastExplanations.blackout(atMs, ofSite, answer.getSiteMinute())
+                                : "")
+                        + words
                         + budget.map(PastBudget::words).orElse("")
                         + (answer.hasSiteMinute() ? PastExplanations.site(answer.getSiteMinute()) : ""))
                 .build();

@@ -1,11 +1,11 @@
 package tv.tiercast.api.service;
 
-import java.util.Set;
-import java.util.Comparator;
 import com.google.common.collect.Lists;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import tv.tiercast.api.model.EventPage;
 import tv.tiercast.api.model.EventsRequest;
@@ -48,7 +48,8 @@ public final class PeriodCalls {
         List<PastEvent> events = past.siteEvents(period.toMs() - 1, LISTED_EVENTS + 1, 0);
         // Alarms give way first, since they follow from the others.
         Set<PastEvent> listed = Lists.reverse(events).stream()
-                .sorted(Comparator.comparing(event -> event.getKind() == PastEvent.Kind.ALARM || event.getKind() == PastEvent.Kind.ALARM_ENDED))
+                .sorted(Comparator.comparing(event ->
+                        event.getKind() == PastEvent.Kind.ALARM || event.getKind() == PastEvent.Kind.ALARM_ENDED))
                 .limit(LISTED_EVENTS)
                 .collect(Collectors.toSet());
         return SiteTimeline.newBuilder()

@@ -1,7 +1,5 @@
 package tv.tiercast.api.service;
 
-import java.util.TreeSet;
-import tv.tiercast.core.lineup.Packages;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -13,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -27,6 +26,7 @@ import tv.tiercast.api.model.PortsUploaded;
 import tv.tiercast.api.service.PortsQueries.Kept;
 import tv.tiercast.config.table.PortsReader;
 import tv.tiercast.controller.restore.Generations;
+import tv.tiercast.core.lineup.Packages;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.PackedPorts;
 import tv.tiercast.protocol.config.SiteConfig;
@@ -88,7 +88,8 @@ public final class PortsUploads {
         // It is no error, since a table may be uploaded before the network that has its packages.
         packages.removeAll(Packages.of(backend.index().lineup()).names());
         if (!packages.isEmpty()) {
-            answer.addNotes("the network has no package " + Concerns.few(List.copyOf(packages)) + ", so that allows its lines no channel");
+            answer.addNotes("the network has no package " + Concerns.few(List.copyOf(packages))
+                    + ", so that allows its lines no channel");
         }
         if (!upload.getAllowRemoval()) {
             requireNoDamage(plans);
@@ -127,7 +128,11 @@ public final class PortsUploads {
 
     /** Fills in the outcome, and returns what there is to store. */
     private Optional<PortsWrite> plan(
-            ByteString packed, List<PortRow> rows, @Nullable Kept kept, boolean allowRemoval, PortsOutcome.Builder outcome) {
+            ByteString packed,
+            List<PortRow> rows,
+            @Nullable Kept kept,
+            boolean allowRemoval,
+            PortsOutcome.Builder outcome) {
         outcome.setViewers(rows.size());
         if (kept == null) {
             outcome.setState(State.NOT_STORED).setError("the site's shard has no quorum");

@@ -1,6 +1,5 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.protocol.ledger.PlannedStart.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +24,7 @@ import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.PlannedStart.Stage;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Release;
 import tv.tiercast.runtime.SiteSet;

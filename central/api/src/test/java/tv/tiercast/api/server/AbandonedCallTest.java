@@ -1,16 +1,16 @@
 package tv.tiercast.api.server;
 
-import java.io.DataInputStream;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.Arrays;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -121,11 +121,13 @@ class AbandonedCallTest {
             // The second is later than the held call by more than any delay between the controllers.
             for (int twice = 0; twice < 2; twice++) {
                 long beganMs = System.currentTimeMillis();
-                assertThat(cluster.call("POST", "/v1/" + path, "{" + cut + "}").body()).contains("pending");
+                assertThat(cluster.call("POST", "/v1/" + path, "{" + cut + "}").body())
+                        .contains("pending");
                 ThreeControllers.await(() -> System.currentTimeMillis() > beganMs + 500);
             }
 
-            assertThat(exchange(plain, Arrays.copyOfRange(late, 1, late.length))).contains(state);
+            assertThat(exchange(plain, Arrays.copyOfRange(late, 1, late.length)))
+                    .contains(state);
             assertThat(exchange(plain, late)).contains("pending");
         }
     }

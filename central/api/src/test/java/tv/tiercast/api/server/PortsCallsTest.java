@@ -32,7 +32,8 @@ class PortsCallsTest {
             assertThat(upload(cluster, "", ", 'packed': [{'site': 1, 'rows': 'AAAA'}]")
                             .body())
                     .contains("site 1: the packed table cannot be read");
-            assertThat(upload(cluster, "site,viewer,port,line_packages~1,4,p1,sprot~", ", 'dry_run': true").body())
+            assertThat(upload(cluster, "site,viewer,port,line_packages~1,4,p1,sprot~", ", 'dry_run': true")
+                            .body())
                     .contains("the network has no package sprot");
             assertThat(portsAt(cluster, 1)).containsExactly("p1");
 

@@ -50,7 +50,8 @@ class PastViewerTest {
         assertThat(List.of(5, 15, 25))
                 .map(atMs -> PastExplanations.blackout(atMs, outage, dark).contains("no picture"))
                 .containsExactly(false, true, false);
-        assertThat(PastExplanations.blackout(15, outage, TimelineStep.getDefaultInstance())).isEmpty();
+        assertThat(PastExplanations.blackout(15, outage, TimelineStep.getDefaultInstance()))
+                .isEmpty();
     }
 
     private static PastEvent.Builder event(long atMs, Kind kind) {

@@ -31,7 +31,6 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.Survey;
 import tv.tiercast.runtime.Release;
-import tv.tiercast.testing.OpenBug;
 
 /** The site's viewers joined one by one during a cut, so it is not where a fresh plan would put it. */
 class SiteReplanTest {

@@ -1,6 +1,7 @@
 package tv.tiercast.config.table;
 
 import static tv.tiercast.config.table.ExportCells.isGiven;
+
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -12,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;

@@ -1,13 +1,14 @@
 package tv.tiercast.config.table;
 
 import static tv.tiercast.config.table.ExportCells.isGiven;
-import java.util.Map;
-import java.util.HashMap;
-import tv.tiercast.protocol.Concerns;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.PackageNames;
 
@@ -50,7 +51,9 @@ public final class TicketTable {
             Holder other = byViewer.put(List.of(holder.viewer, holder.site), holder);
             if (other != null && !other.equals(holder)) {
                 throw row.error("viewer " + holder.viewer + " is listed twice, with "
-                        + (other.packages.equals(holder.packages) ? "another priority or port" : "other packages; name them all in one row"));
+                        + (other.packages.equals(holder.packages)
+                                ? "another priority or port"
+                                : "other packages; name them all in one row"));
             }
             holders.add(holder);
         });

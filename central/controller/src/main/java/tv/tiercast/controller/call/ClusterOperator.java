@@ -1,6 +1,5 @@
 package tv.tiercast.controller.call;
 
-import tv.tiercast.controller.operator.CallSender;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
@@ -12,11 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.node.RefusedAgents;
+import tv.tiercast.controller.operator.CallSender;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.FleetFigures;
 import tv.tiercast.controller.operator.HealthCheck;
@@ -134,8 +133,7 @@ public final class ClusterOperator implements Operator {
     }
 
     @Override
-    public CompletableFuture<List<DeclarationOutcome>> declare(
-            List<SiteDeclaration> declarations, CallSender sender) {
+    public CompletableFuture<List<DeclarationOutcome>> declare(List<SiteDeclaration> declarations, CallSender sender) {
         List<SiteDeclaration> copy = List.copyOf(declarations);
         return call((now, result) -> now.declares.start(nextCall++, copy, sender, result));
     }

@@ -1,12 +1,12 @@
 package tv.tiercast.controller.call;
 
-import tv.tiercast.core.ledger.PlannedBudgets;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Declaration;
 
 /**
@@ -51,7 +51,8 @@ final class OpenDeclaration {
         return Declare.Item.newBuilder()
                 .setPosition(position)
                 .setDeclaration(asked)
-                .setUnnumbered(unnumbered).setAgeMs(unnumbered ? ageMs : 0)
+                .setUnnumbered(unnumbered)
+                .setAgeMs(unnumbered ? ageMs : 0)
                 .build();
     }
 

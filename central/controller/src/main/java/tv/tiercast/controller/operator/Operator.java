@@ -3,7 +3,6 @@ package tv.tiercast.controller.operator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tv.tiercast.protocol.ports.PortsWrites;
 import tv.tiercast.protocol.vitals.NodeVitals;

@@ -1,12 +1,12 @@
 package tv.tiercast.controller.site;
 
-import java.util.Map;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.DeclarationOutcome;
@@ -177,7 +177,10 @@ final class HeldDeclarations {
             one.committedAtMs = host.nowMs();
             if (isSameCall(committed, one.declaration)) {
                 taken.keySet().removeIf(source -> Budgets.find(budget, source) == null);
-                taken.merge(committed.getSource(), one, (known, copy) -> isSameCall(known.declaration, committed) ? known : copy);
+                taken.merge(
+                        committed.getSource(),
+                        one,
+                        (known, copy) -> isSameCall(known.declaration, committed) ? known : copy);
             }
         }
         if (!isSameCall(committed, one.declaration) && !isProven(one)) {
@@ -202,7 +205,9 @@ final class HeldDeclarations {
         if (heard != null && isSameCall(heard.declaration, committed)) {
             return heard.firstHeardMs;
         }
-        return host.nowMs() - Math.max(0, host.node().clock().likeliestMs() - committed.getMadeWallMs()) - CLOCK_SLACK_MS;
+        return host.nowMs()
+                - Math.max(0, host.node().clock().likeliestMs() - committed.getMadeWallMs())
+                - CLOCK_SLACK_MS;
     }
 
     /** Whether this replica has all that was committed before the call came. If not, a leader sets about showing it. */

@@ -2,7 +2,6 @@ package tv.tiercast.controller.site;
 
 import java.util.List;
 import tv.tiercast.controller.operator.Chronicler;
-import tv.tiercast.controller.query.SiteAlarm;
 import tv.tiercast.controller.wire.NotedNews;
 import tv.tiercast.controller.wire.SiteNews;
 import tv.tiercast.protocol.site.LocalRefusal;
@@ -48,8 +47,7 @@ final class NewsLog {
             last = refusal.getNumber();
         }
 
-        NotedNews.Builder next = NotedNews.newBuilder()
-                .addAllAlarms(news.getAlarmsList());
+        NotedNews.Builder next = NotedNews.newBuilder().addAllAlarms(news.getAlarmsList());
         if (last != 0) {
             next.addSeriesBuilder().setId(news.getRefusalSeries()).setLastNumber(last);
         }

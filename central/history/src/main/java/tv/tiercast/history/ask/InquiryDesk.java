@@ -120,7 +120,11 @@ public final class InquiryDesk {
                 case COVERAGE -> coverage();
                 case STORY -> answer.addAllEvents(events(HistoryTable.VIEWER_EVENTS, viewer, order));
 
-                case SITE_EVENTS -> answer.addAllEvents(events(HistoryTable.SITE_EVENTS, during("at_ms") + " AND (kind IN ('alarm', 'alarm_ended')) = " + inquiry.getAlarms(), order));
+                case SITE_EVENTS ->
+                    answer.addAllEvents(events(
+                            HistoryTable.SITE_EVENTS,
+                            during("at_ms") + " AND (kind IN ('alarm', 'alarm_ended')) = " + inquiry.getAlarms(),
+                            order));
                 case STREAM ->
                     answer.addAllEvents(select(
                             streamed(),

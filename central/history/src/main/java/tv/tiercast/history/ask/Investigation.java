@@ -137,7 +137,8 @@ public final class Investigation {
     /** The same for the sites' alarms, and as many again for their budgets and takeovers, which no alarm can crowd out. */
     public List<PastEvent> siteEvents(long momentMs, int before, int after) {
         return Stream.of(false, true)
-                .flatMap(alarms -> around(about(Inquiry.Subject.SITE_EVENTS).setAlarms(alarms), momentMs, before, after).stream())
+                .flatMap(alarms ->
+                        around(about(Inquiry.Subject.SITE_EVENTS).setAlarms(alarms), momentMs, before, after).stream())
                 .sorted(EventOrder.AS_HAPPENED)
                 .toList();
     }

@@ -90,7 +90,9 @@ public final class Transport {
     }
 
     public static IoHandlerFactory ioHandlers() {
-        return EPOLL ? loop -> new SteadyEpoll(EpollIoHandler.newFactory().newHandler(loop)) : NioIoHandler.newFactory();
+        return EPOLL
+                ? loop -> new SteadyEpoll(EpollIoHandler.newFactory().newHandler(loop))
+                : NioIoHandler.newFactory();
     }
 
     public static Class<? extends ServerChannel> serverChannel() {

@@ -1,25 +1,23 @@
 package tv.tiercast.relay.linux;
 
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
-import static java.util.concurrent.TimeUnit.DAYS;
-import io.netty.handler.codec.DateFormatter;
-import java.util.Date;
-import java.time.Instant;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -32,7 +30,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Date;
 import java.util.Deque;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -118,9 +118,7 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
         } else {
             try {
                 PhoneUrls.read(request, secure, channel.localAddress(), this)
-                        .ifPresentOrElse(
-                                listener,
-                                () -> refuse(HTTP_NOT_FOUND, PhoneUrls.HELP));
+                        .ifPresentOrElse(listener, () -> refuse(HTTP_NOT_FOUND, PhoneUrls.HELP));
             } catch (BadInputException e) {
                 refuse(HTTP_BAD_REQUEST, String.valueOf(e.getMessage()));
             }
@@ -273,7 +271,8 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
                 .set(HttpHeaderNames.CONTENT_TYPE, type)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.NONE)
-                .set(HttpHeaderNames.ALLOW, METHODS).set(HttpHeaderNames.DATE, DateFormatter.format(Date.from(Instant.now())))
+                .set(HttpHeaderNames.ALLOW, METHODS)
+                .set(HttpHeaderNames.DATE, DateFormatter.format(Date.from(Instant.now())))
                 .set("x-content-type-options", "nosniff")
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
         HttpUtil.setKeepAlive(head, keepAlive);

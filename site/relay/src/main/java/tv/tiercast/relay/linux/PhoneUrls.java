@@ -1,11 +1,11 @@
 package tv.tiercast.relay.linux;
 
-import java.net.InetSocketAddress;
-import io.netty.util.NetUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,12 +38,21 @@ final class PhoneUrls {
     private PhoneUrls() {}
 
     /** Empty if there is no such path. Throws {@link BadInputException} for anything else that is wrong. */
-    static Optional<PhoneCall> read(HttpRequest request, boolean secure, InetSocketAddress local, PhoneConnection connection) {
+    static Optional<PhoneCall> read(
+            HttpRequest request, boolean secure, InetSocketAddress local, PhoneConnection connection) {
         Matcher absolute = ABSOLUTE.matcher(request.uri());
-        QueryStringDecoder url = new QueryStringDecoder(absolute.lookingAt() ? request.uri().substring(absolute.end()) : request.uri());
+        QueryStringDecoder url =
+                new QueryStringDecoder(absolute.lookingAt() ? request.uri().substring(absolute.end()) : request.uri());
         // HTTP/1.0 needs no Host.
-        String host = absolute.lookingAt() ? absolute.group(1) : request.headers().get(HttpHeaderNames.HOST,
-                request.protocolVersion().equals(HttpVersion.HTTP_1_0) ? NetUtil.toSocketAddressString(local.getAddress().getHostAddress(), local.getPort()) : "");
+        String host = absolute.lookingAt()
+                ? absolute.group(1)
+                : request.headers()
+                        .get(
+                                HttpHeaderNames.HOST,
+                                request.protocolVersion().equals(HttpVersion.HTTP_1_0)
+                                        ? NetUtil.toSocketAddressString(
+                                                local.getAddress().getHostAddress(), local.getPort())
+                                        : "");
         try {
             for (Map.Entry<Kind, Pattern> each : PATHS.entrySet()) {
                 Matcher path = each.getValue().matcher(url.path());

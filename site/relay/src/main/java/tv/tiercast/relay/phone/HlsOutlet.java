@@ -1,19 +1,19 @@
 package tv.tiercast.relay.phone;
 
-import tv.tiercast.protocol.relay.PhoneNote;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
-import java.util.function.LongSupplier;
-import com.google.common.primitives.Longs;
-import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
-
-import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.LongSupplier;
+import tv.tiercast.protocol.relay.PhoneNote;
 
 /** One viewer's live playlist (RFC 8216). Its stream is spliced already, so a move needs no tag and no other playlist. */
 final class HlsOutlet implements PhoneOutlet {
@@ -109,7 +109,9 @@ final class HlsOutlet implements PhoneOutlet {
         for (Segment each : listed) {
             text.append(each.timeLine == listedLine ? "" : "#EXT-X-DISCONTINUITY\n");
             listedLine = each.timeLine;
-            text.append("#EXT-X-PROGRAM-DATE-TIME:").append(DATE.format(Instant.ofEpochMilli(each.dateMs))).append('\n');
+            text.append("#EXT-X-PROGRAM-DATE-TIME:")
+                    .append(DATE.format(Instant.ofEpochMilli(each.dateMs)))
+                    .append('\n');
             text.append(String.format(Locale.ROOT, "#EXTINF:%.3f,", each.durationMs / 1e3));
             text.append('\n').append(each.number).append(".ts").append(query).append('\n');
         }

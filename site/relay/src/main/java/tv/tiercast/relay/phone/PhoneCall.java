@@ -1,9 +1,9 @@
 package tv.tiercast.relay.phone;
 
-import java.util.List;
-import java.util.Collections;
-import tv.tiercast.protocol.relay.ChannelGuide;
 import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.List;
+import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.ticket.Ticket;
 
 /**

@@ -1,19 +1,19 @@
 package tv.tiercast.relay.phone;
 
-import java.util.Optional;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-import com.google.protobuf.ByteString;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.ViewerPort;
 import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.relay.PhoneNote;
@@ -111,7 +111,8 @@ public final class Phones {
                 .clearChannel()
                 .clearAssignment()
                 .clearPosition()
-                .clearTimeLine().clearNextSegment()));
+                .clearTimeLine()
+                .clearNextSegment()));
         return lasting.build();
     }
 

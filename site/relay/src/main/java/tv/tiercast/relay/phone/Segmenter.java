@@ -1,14 +1,14 @@
 package tv.tiercast.relay.phone;
 
-import java.util.Map;
-import java.util.HashMap;
 import static tv.tiercast.protocol.ts.TsPackets.BYTES;
 import static tv.tiercast.protocol.ts.TsPackets.NO_TIME;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import tv.tiercast.client.receive.PacedPlayer;
 import tv.tiercast.protocol.ts.TsPackets;
 
@@ -106,7 +106,9 @@ final class Segmenter {
                 long jumpMs = pid == leadPid && leadPts != NO_TIME ? msSince(leadPts, pts) : 0;
                 boolean jumps = Math.abs(jumpMs) > JUMP_MS && (clockJumped || Math.abs(jumpMs - idleMs) > JUMP_MS);
                 long spanMs = msSince(firstPts.computeIfAbsent(pid, unused -> pts), pts);
-                spanMs = pid == leadPid && !jumps && (hasPaused || idleMs >= SHORTEST_MS) ? Math.max(spanMs, soundMs) : spanMs;
+                spanMs = pid == leadPid && !jumps && (hasPaused || idleMs >= SHORTEST_MS)
+                        ? Math.max(spanMs, soundMs)
+                        : spanMs;
                 if (jumps || Math.abs(spanMs) >= dueMs(packets, at, idleMs)) {
                     pass(packets, from, at);
                     from = at;

@@ -1,6 +1,5 @@
 package tv.tiercast.relay.play;
 
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.LinkedListMultimap;
@@ -8,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
