@@ -2,7 +2,7 @@
 
 **Found by** a model that used the console as an operator would. In a shortage, `site_refusing` filled 199 of a timeline's 200 rows, and the cut left a viewer's past after two minutes.
 
-**Cause.** The alarm stands only for seconds after each refusal, and both answers took a site's newest events of any kind.
+**Cause.** The alarm ends whenever a refused viewer would fit, which at a full site is so for moments at a time, and both answers took a site's newest events of any kind.
 
 **Fix.** The history ends that alarm only after a minute without it. Any other alarm may flap too, so alarms are now asked for apart from budgets and takeovers, and give way first. The live status is unchanged.
 
@@ -14,4 +14,4 @@
 - A viewer's past begins with a missing picture, gives a reason for a poor one, and says when its minute's means span a change of budget.
 - A token is kept and tried again while there is no quorum, and a pasted link signs in.
 
-**Tests.** `LoggedNewsTest.aSiteThatRefusesNowAndThenHasOneAlarm`, `RecordedEventsTest.anAlarmThatFlapsPushesNoTakeoverOrBudgetOutOfAStory`, `PastViewerTest`, `HistoryIT` and `ConsoleIT`.
+**Tests.** `LoggedNewsTest.aSiteWhoseRoomComesAndGoesHasOneAlarm`, `RecordedEventsTest.anAlarmThatFlapsPushesNoTakeoverOrBudgetOutOfAStory`, `PastViewerTest`, `HistoryIT` and `ConsoleIT`.

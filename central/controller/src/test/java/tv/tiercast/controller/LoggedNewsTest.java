@@ -103,13 +103,14 @@ class LoggedNewsTest {
     }
 
     @Test
-    void aSiteThatRefusesNowAndThenHasOneAlarm() throws Exception {
+    void aSiteWhoseRoomComesAndGoesHasOneAlarm() throws Exception {
         cluster.declare(0, 0, TestCluster.declaration(1, 500));
-        for (int viewer = 2; viewer < 5; viewer++) {
-            agent.request(viewer, 7);
-            cluster.run(40_000);
+        agent.request(2, 7);
+        for (int turn = 2; turn < 9; turn++) {
+            cluster.run(3_000);
+            cluster.declare(0, 0, TestCluster.declaration(turn, turn % 2 == 0 ? 50_000 : 500));
         }
-        cluster.run(60_000);
+        cluster.run(65_000);
 
         assertThat(agreed("site_refusing")).containsExactly("site_refusing began", "site_refusing ended");
     }

@@ -20,10 +20,10 @@ public final class DownCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (Files.notExists(RunFolder.lockIn(folder))) {
+        if (Files.notExists(MachineLock.lockIn(folder))) {
             throw new BadInputException("'tiercast up' has never used the folder " + folder);
         }
-        try (RunFolder run = new RunFolder(folder)) {
+        try (MachineLock run = new MachineLock(folder)) {
             run.stop(new Supervisor(run.processes(new HeapShares(0, List.of()), () -> 0)));
         }
         return 0;

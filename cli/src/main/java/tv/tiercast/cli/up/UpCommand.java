@@ -73,9 +73,9 @@ public final class UpCommand implements Callable<Integer> {
         OwnProcess.skipHooksOnHangUp();
         OwnProcess.keepOnly(
                 planned.stream().flatMap(node -> node.kind().needs.stream()).collect(Collectors.toSet()),
-                RunFolder.made(file.folder()),
+                MachineLock.made(file.folder()),
                 List.of(LinuxProcesses.launcher(), "up", "--", path.toString()));
-        try (RunFolder run = new RunFolder(file.folder())) {
+        try (MachineLock run = new MachineLock(file.folder())) {
             Supervisor supervisor = new Supervisor(run.processes(shareMemory(planned), enrolledSite::get));
             Thread stop = new Thread(() -> run.stop(supervisor));
             Runtime.getRuntime().addShutdownHook(stop);
@@ -135,10 +135,10 @@ public final class UpCommand implements Callable<Integer> {
     }
 
     private void supervise(Supervisor supervisor, Supplier<List<NodeLaunch>> nodes, Path ready) {
-        supervisor.adopt(nodes, RunFolder.nowMs());
+        supervisor.adopt(nodes, MachineLock.nowMs());
         boolean noted = false;
-        for (boolean wasReady = false; ; Uninterruptibles.sleepUninterruptibly(RunFolder.TURN)) {
-            boolean isReady = supervisor.tend(RunFolder.nowMs());
+        for (boolean wasReady = false; ; Uninterruptibles.sleepUninterruptibly(MachineLock.TURN)) {
+            boolean isReady = supervisor.tend(MachineLock.nowMs());
             noted = isReady && (noted || ReadyFile.write(ready));
             if (isReady && !wasReady) {
                 spec.commandLine()

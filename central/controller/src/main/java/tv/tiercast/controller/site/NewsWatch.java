@@ -17,7 +17,7 @@ final class NewsWatch {
     /** A site that runs has reached a new replica by then. */
     private static final long HEARD_WITHIN_MS = 10_000;
 
-    /** A full site refuses only now and then, and one shortage should be one alarm. */
+    /** A full site has room for moments at a time, and one shortage should be one alarm. */
     private static final long REFUSING_FOR_MS = 60_000;
 
     private static final String REFUSING = SiteAlarm.SITE_REFUSING.label();

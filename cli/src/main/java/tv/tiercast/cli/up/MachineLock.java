@@ -12,13 +12,13 @@ import java.util.function.IntSupplier;
 import tv.tiercast.runtime.OperationFailedException;
 
 /** The sole right to start and stop a machine's nodes. It is a lock in the folder where they say that they are ready. */
-final class RunFolder implements AutoCloseable {
+final class MachineLock implements AutoCloseable {
     static final Duration TURN = Duration.ofMillis(50);
 
     private final Path run;
     private final FileChannel lock;
 
-    RunFolder(Path machineFolder) throws IOException {
+    MachineLock(Path machineFolder) throws IOException {
         run = made(machineFolder.resolve("run"));
         lock = FileChannel.open(lockIn(machineFolder), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lock.tryLock() == null) {
