@@ -34,7 +34,7 @@ final class Segmenter {
     interface Listener {
         void append(byte[] packets, int at, int length);
 
-        /** @param timesJump the next one's times do not follow from this one's */
+        /** With {@code timesJump}, the next one's times do not follow from this one's. */
         void endSegment(long durationMs, boolean timesJump);
     }
 
