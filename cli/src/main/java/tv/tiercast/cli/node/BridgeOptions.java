@@ -75,7 +75,7 @@ final class BridgeOptions {
             names = "--leave-ms",
             paramLabel = "MS",
             description = "How long the upstream switch may go on sending a group that the site has left."
-                    + " By default, the forwarder assumes 3000 until it has measured that.")
+                    + " By default, the forwarder measures that.")
     private @Nullable Integer leaveMs;
 
     @Option(
@@ -150,9 +150,9 @@ final class BridgeOptions {
     }
 
     private DataPlane.Factory drive(RealPlatform platform, SiteSet sites, Path dataFolder) {
-        if (driver == null || bridge != null || uplink != null || leaveMs != null || !passed.isEmpty() || observe) {
+        if (driver == null || bridge != null || uplink != null || !passed.isEmpty() || observe) {
             throw new BadInputException(
-                    "--driver-arg needs --driver, which goes with none of a bridge's flags but --ports");
+                    "--driver-arg needs --driver, which goes with none of a bridge's flags but --ports and --leave-ms");
         }
         if (sites.size() > MOST_SITES) {
             throw new BadInputException(
@@ -162,6 +162,7 @@ final class BridgeOptions {
     }
 
     private DataPlane.Factory startDrivers(SiteSet sites, IntFunction<PortMap> table) {
+        Duration leaveTime = leaveTime();
         Map<Integer, DriverProgram> drivers = new HashMap<>();
         for (int site : sites.stream().toArray()) {
             List<String> words = Stream.concat(Stream.of(driver), driverArguments.stream())
@@ -173,7 +174,7 @@ final class BridgeOptions {
             DriverProgram own = drivers.get(site);
             return own == null
                     ? new ByteCounters()
-                    : new DrivenPlane(own, () -> table.apply(site).ports(), loop, clockUs)
+                    : new DrivenPlane(own, leaveTime, () -> table.apply(site).ports(), loop, clockUs)
                             .withPackages(() -> table.apply(site).packages());
         };
     }

@@ -25,11 +25,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.forwarder.linux.LinuxUplink;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.forwarder.plane.SwitchDriver;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.OperationFailedException;
 
 /**
  * A driver that is a program: it reads a line of JSON for each order, and writes one in answer. One that takes too long or
@@ -40,6 +43,7 @@ final class DriverProgram implements SwitchDriver, AutoCloseable {
 
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int MOST_ANSWER_BYTES = 1 << 20;
+    private static final int HIGHEST_VLAN = 4_094;
     private static final int MOST_QUOTED_CHARS = 300;
 
     private final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
@@ -53,6 +57,7 @@ final class DriverProgram implements SwitchDriver, AutoCloseable {
     /** A new process knows nothing, so it is started only after a failure, which brings a whole order. */
     private volatile boolean closed;
 
+    private volatile @Nullable LinuxUplink uplink;
     private long orders;
 
     DriverProgram(List<String> words, int site, Duration patience) {
@@ -148,7 +153,7 @@ final class DriverProgram implements SwitchDriver, AutoCloseable {
         return line.toString(UTF_8);
     }
 
-    private static Result read(String line, long id) throws IOException {
+    private Result read(String line, long id) throws IOException {
         JsonNode answer;
         try {
             answer = JSON.readTree(line);
@@ -161,9 +166,30 @@ final class DriverProgram implements SwitchDriver, AutoCloseable {
         }
         Set<String> ports = new HashSet<>();
         answer.path("ports").forEach(port -> ports.add(port.asText()));
-        return new Result(
-                failed ? quote(answer.get("error").toString()) : null,
-                answer.path("ports").isArray() ? ports : null);
+        String error = failed ? quote(answer.get("error").toString()) : null;
+        String deaf = answer.hasNonNull("uplink") ? listenOn(answer.get("uplink")) : null;
+        return new Result(error == null ? deaf : error, answer.path("ports").isArray() ? ports : null, uplink);
+    }
+
+    /** Returns why it cannot, or null. */
+    private @Nullable String listenOn(JsonNode named) throws IOException {
+        String name = named.path("interface").asText();
+        int vlan = named.hasNonNull("vlan") ? named.get("vlan").asInt(-1) : 0;
+        if (!name.matches("[!-~]{1,15}") || vlan < 0 || vlan > HIGHEST_VLAN) {
+            throw new IOException("its \"uplink\" needs an \"interface\" of up to 15 characters, and may have a \"vlan\" up to "
+                    + HIGHEST_VLAN + ": " + quote(named.toString()));
+        }
+        try {
+            LinuxUplink known = uplink;
+            if (known != null && known.isOn(name, vlan)) {
+                known.tend();
+            } else {
+                uplink = new LinuxUplink(name, vlan);
+            }
+            return null;
+        } catch (OperationFailedException | BadInputException e) {
+            return "cannot speak IGMP on its uplink " + name + ": " + e.getMessage();
+        }
     }
 
     private static String quote(String said) {

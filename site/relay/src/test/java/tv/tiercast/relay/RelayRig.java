@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.client.receive.PacedPlayer;
 import tv.tiercast.client.receive.Slate;
@@ -108,7 +109,7 @@ final class RelayRig {
 
     private final Map<Integer, BoxAddress> addresses = new HashMap<>();
     private final List<BiConsumer<String, List<IgmpRecord>>> hearers = new ArrayList<>();
-    private final List<MulticastSwitch.Tap> taps = new ArrayList<>();
+    private final List<Uplink.Tap> taps = new ArrayList<>();
     private final List<List<RelaySign>> unreadSigns = new ArrayList<>();
     private final List<WatchedSink> sinks = new ArrayList<>();
 
@@ -271,7 +272,7 @@ final class RelayRig {
         }
 
         @Override
-        public void tapUplink(MulticastSwitch.Tap tap) {
+        public void tapUplink(Uplink.Tap tap) {
             taps.add(tap);
         }
 

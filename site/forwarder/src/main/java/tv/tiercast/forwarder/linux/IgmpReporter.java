@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.plane.Flow;
@@ -29,16 +30,20 @@ final class IgmpReporter {
     private static final int ALLOW = 5;
     private static final int BLOCK = 6;
     private static final int FULL_REPORT_BYTES = 1_200;
+    private static final long QUERIER_PRESENT_NANOS = TimeUnit.SECONDS.toNanos(260);
 
     private record GroupRecord(int type, int group, List<Integer> sources) {}
 
     private final PacketSocket socket;
+    private final int vlan;
     private final ByteBuffer packet = ByteBuffer.allocateDirect(1 << 16);
     private volatile int ownAddress;
     private IgmpVersion version = IgmpVersion.UNKNOWN;
     private boolean justQueried;
+    private long queriedNanos;
 
-    IgmpReporter(PacketSocket socket) {
+    IgmpReporter(PacketSocket socket, int vlan) {
+        this.vlan = vlan;
         this.socket = socket;
     }
 
@@ -55,6 +60,13 @@ final class IgmpReporter {
         justQueried = false;
     }
 
+    /** For an uplink whose kernel remembers nothing. */
+    synchronized void forgetOldQuerier() {
+        if (System.nanoTime() - queriedNanos > QUERIER_PRESENT_NANOS) {
+            version = IgmpVersion.UNKNOWN;
+        }
+    }
+
     /**
      * The answer to this very query must be in its version. Queries have 8 bytes before version 3. One about a single
      * group says nothing of the version (RFC 3376, 7.2.1), since any switch on the way may send it.
@@ -63,6 +75,9 @@ final class IgmpReporter {
         if (igmpBytes == 8 ? version != IgmpVersion.V2 : version == IgmpVersion.UNKNOWN) {
             version = igmpBytes == 8 ? IgmpVersion.V2 : IgmpVersion.V3;
             justQueried = true;
+        }
+        if (igmpBytes == 8 || version != IgmpVersion.V2) {
+            queriedNanos = System.nanoTime();
         }
     }
 
@@ -138,7 +153,7 @@ final class IgmpReporter {
     private void send(int to) {
         IgmpPackets.seal(packet, ownAddress, to);
         try {
-            socket.send(packet, to);
+            socket.sendOnVlan(packet, to, vlan);
         } catch (LastErrorException e) {
             // As good as lost on the way, and repeated like one that was.
             LOG.debug("cannot send an IGMP report", e);

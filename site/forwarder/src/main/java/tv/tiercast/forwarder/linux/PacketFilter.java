@@ -65,9 +65,16 @@ public final class PacketFilter {
         return filter.cutTagged(TAGGED_BYTES).op(KEEP, WHOLE);
     }
 
+    /** IGMP with this VLAN's tag or, for 0, with none. */
+    static PacketFilter igmpOf(int vlan) {
+        PacketFilter filter = new PacketFilter().dropOtherVlans(vlan);
+        filter.op(LOAD_BYTE, 9).dropUnless(2);
+        return filter.op(KEEP, WHOLE);
+    }
+
     /** UDP, without the fragments that have no header, and without other VLANs. A checksum covers all of a datagram. */
-    public static PacketFilter wholeDatagrams() {
-        PacketFilter filter = new PacketFilter().cutTagged(0);
+    public static PacketFilter wholeDatagrams(int vlan) {
+        PacketFilter filter = new PacketFilter().dropOtherVlans(vlan);
         filter.op(LOAD_BYTE, 9).dropUnless(17);
         filter.op(LOAD_HALF, 6).op(AND, 0x1FFF).dropUnless(0);
         return filter.op(KEEP, WHOLE);
@@ -125,6 +132,15 @@ public final class PacketFilter {
     private PacketFilter cutTagged(int keptBytes) {
         op(LOAD_WORD, HAS_VLAN_TAG).skipUnless(IF_EQUAL, 1, 3);
         return op(LOAD_WORD, VLAN_TAG).skipUnless(IF_ANY_BIT, VLAN_NUMBER, 1).op(KEEP, keptBytes);
+    }
+
+    private PacketFilter dropOtherVlans(int vlan) {
+        if (vlan == 0) {
+            return cutTagged(0);
+        }
+        op(LOAD_WORD, HAS_VLAN_TAG).dropUnless(1);
+        op(LOAD_WORD, VLAN_TAG).op(AND, VLAN_NUMBER).dropUnless(vlan);
+        return this;
     }
 
     private PacketFilter keepIf(int value) {

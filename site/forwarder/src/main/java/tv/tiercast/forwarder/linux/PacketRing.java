@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.forwarder.plane.MulticastSwitch.Tap;
+import tv.tiercast.forwarder.plane.Uplink.Tap;
 import tv.tiercast.runtime.OperationFailedException;
 
 /**
@@ -56,10 +56,15 @@ public final class PacketRing implements AutoCloseable {
 
     private volatile @Nullable Tap tap;
     private volatile boolean closed;
+    private volatile long caughtUpNanos = System.nanoTime();
     private int block;
 
     public PacketRing(int uplinkIndex) {
-        packets = new PacketSocket(uplinkIndex, PacketFilter.wholeDatagrams());
+        this(uplinkIndex, 0);
+    }
+
+    PacketRing(int uplinkIndex, int vlan) {
+        packets = new PacketSocket(uplinkIndex, PacketFilter.wholeDatagrams(vlan));
         socket = packets.socket;
         try {
             socket.setOption(
@@ -91,6 +96,11 @@ public final class PacketRing implements AutoCloseable {
         tap = next;
     }
 
+    /** All that came longer ago than this has been shown. The kernel's timer may pass over a block once. */
+    long lagUs() {
+        return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - caughtUpNanos) + 2_000 * BLOCK_WAIT_MS;
+    }
+
     /** Follows an uplink that has vanished and returned. */
     public void bindTo(int uplinkIndex) {
         packets.bindTo(uplinkIndex);
@@ -105,7 +115,9 @@ public final class PacketRing implements AutoCloseable {
         try (packets) {
             while (!closed) {
                 Tap present = tap;
+                long lookedNanos = System.nanoTime();
                 if (!isFilled()) {
+                    caughtUpNanos = lookedNanos;
                     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(BLOCK_WAIT_MS / 2));
                 } else if (present == null) {
                     release();

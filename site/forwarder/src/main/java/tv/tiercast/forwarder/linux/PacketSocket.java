@@ -16,6 +16,8 @@ public final class PacketSocket implements AutoCloseable {
 
     private static final int ETH_P_ALL = 3;
     private static final int ETH_P_IP = 0x800;
+    private static final int ETH_P_8021Q = 0x8100;
+    private static final int TAG_BYTES = 4;
     private static final int SO_RCVBUF = 8;
     private static final int SO_RCVTIMEO = 20;
     private static final int SO_ATTACH_FILTER = 26;
@@ -85,15 +87,24 @@ public final class PacketSocket implements AutoCloseable {
     }
 
     /** Sends the IP packet in a direct buffer, from its start to its position. */
-    void send(ByteBuffer packet, int group) {
-        send(packet, group, interfaceIndex);
+    public void send(ByteBuffer packet, int group, int byInterface) {
+        send(packet, ETH_P_IP, group, byInterface);
     }
 
-    public void send(ByteBuffer packet, int group, int byInterface) {
+    /** The same by its own interface, and with this VLAN's tag unless that is 0. The buffer needs room for the tag. */
+    void sendOnVlan(ByteBuffer packet, int group, int vlan) {
+        if (vlan != 0) {
+            int bytes = packet.position();
+            packet.put(TAG_BYTES, packet, 0, bytes).putInt(0, vlan << 16 | ETH_P_IP).position(TAG_BYTES + bytes);
+        }
+        send(packet, vlan == 0 ? ETH_P_IP : ETH_P_8021Q, group, interfaceIndex);
+    }
+
+    private void send(ByteBuffer packet, int protocol, int group, int byInterface) {
         byte[] mac = {1, 0, 0x5E, (byte) (group >> 16 & 0x7F), (byte) (group >> 8), (byte) group};
         socket.send(
                 packet,
-                address(ETH_P_IP)
+                address(protocol)
                         .putInt(4, byInterface)
                         .put(11, (byte) mac.length)
                         .put(12, mac));

@@ -1,7 +1,7 @@
 package tv.tiercast.forwarder.linux;
 
 import java.nio.ByteBuffer;
-import tv.tiercast.forwarder.plane.MulticastSwitch.Tap;
+import tv.tiercast.forwarder.plane.Uplink.Tap;
 import tv.tiercast.protocol.ts.TsPackets;
 
 /** Does for a packet from the uplink what the kernel would before a UDP socket got it, as it has not been through that. */

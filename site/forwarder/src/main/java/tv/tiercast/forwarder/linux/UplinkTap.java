@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.Flow;
-import tv.tiercast.forwarder.plane.MulticastSwitch.Listener;
+import tv.tiercast.forwarder.plane.Uplink.Listener;
 import tv.tiercast.protocol.ts.KeyFrames;
 
 /** Reads key frames and IGMP queries off an uplink, on a thread of its own. */
@@ -27,9 +27,14 @@ final class UplinkTap implements AutoCloseable {
 
     /** @param passed what is reported in answer to queries, whoever listens */
     UplinkTap(int uplinkIndex, Set<Flow> passed) {
+        this(uplinkIndex, passed, PacketFilter.igmpAndRandomAccess(), 0);
+    }
+
+    /** @param vlan the tag of what it sends, or 0 for none */
+    UplinkTap(int uplinkIndex, Set<Flow> passed, PacketFilter filter, int vlan) {
         this.passed = passed;
-        socket = new PacketSocket(uplinkIndex, PacketFilter.igmpAndRandomAccess());
-        reporter = new IgmpReporter(socket);
+        socket = new PacketSocket(uplinkIndex, filter);
+        reporter = new IgmpReporter(socket, vlan);
         Thread thread = new Thread(this::read, "uplink-tap");
         thread.setDaemon(true);
         thread.start();

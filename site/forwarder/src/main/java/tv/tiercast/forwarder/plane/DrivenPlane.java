@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -29,6 +30,7 @@ import tv.tiercast.forwarder.plane.SwitchDriver.Result;
 import tv.tiercast.forwarder.plane.SwitchSeats.Layout;
 import tv.tiercast.protocol.forwarder.LeftOut;
 import tv.tiercast.protocol.forwarder.LinePackages;
+import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.vitals.Concern;
@@ -65,6 +67,7 @@ public final class DrivenPlane implements DataPlane {
     private final Supplier<Map<Long, String>> table;
     private final Loop loop;
     private final LongSupplier clockUs;
+    private final DrivenUplink uplink;
     private final ByteCounters counted = new ByteCounters();
     private final SwitchSeats seats = new SwitchSeats();
     private final Queue<Confirmation> waiting = new ArrayDeque<>();
@@ -111,8 +114,14 @@ public final class DrivenPlane implements DataPlane {
     private @Nullable String refusal;
     private long refusedUs;
 
-    /** @param table each viewer's port, which is asked again every second */
     public DrivenPlane(SwitchDriver driver, Supplier<Map<Long, String>> table, Loop loop, LongSupplier clockUs) {
+        this(driver, null, table, loop, clockUs);
+    }
+
+    /** The leave time and the table of ports are those of a {@link MulticastPlane}. */
+    public DrivenPlane(
+            SwitchDriver driver, @Nullable Duration statedLeaveTime, Supplier<Map<Long, String>> table, Loop loop, LongSupplier clockUs) {
+        uplink = new DrivenUplink(statedLeaveTime, loop, clockUs, this::sendChanges);
         this.driver = driver;
         this.table = table;
         this.loop = loop;
@@ -134,6 +143,7 @@ public final class DrivenPlane implements DataPlane {
         }
         hasTable = true;
         limitKbps = holdings.limitKbps();
+        uplink.setRoom(holdings.roomKbps() + holdings.idleKbps());
         for (int i = 0; i < viewers.size(); i++) {
             changes += seats.put(viewers.getLong(i), holdings.seat(viewers.getLong(i))) ? 1 : 0;
         }
@@ -146,6 +156,7 @@ public final class DrivenPlane implements DataPlane {
         awaitsTable = true;
         recalled = reloaded.get();
         Collection<Feed> feeds = recalled.values();
+        uplink.recall(feeds);
         recalledChannels = feeds.stream().map(Feed::channel).collect(Collectors.toSet());
         feeds.stream().filter(feed -> feed.kbps() > 0).forEach(feed -> mayBeJoined.add(feed.flow()));
     }
@@ -153,6 +164,7 @@ public final class DrivenPlane implements DataPlane {
     @Override
     public void readAllTiers(Supplier<Collection<Feed>> tiers) {
         allTiers = tiers;
+        uplink.readAllTiers(tiers);
     }
 
     @Override
@@ -200,6 +212,16 @@ public final class DrivenPlane implements DataPlane {
         return counted.sentBytes(feed, openUs);
     }
 
+    @Override
+    public boolean measuresLoss() {
+        return uplink.isHeard();
+    }
+
+    @Override
+    public MeasuredLoss takeLoss() {
+        return uplink.takeLoss();
+    }
+
     public DrivenPlane withPackages(Supplier<List<LinePackages>> ofLines) {
         packages = new PackagedPorts(ofLines);
         return this;
@@ -218,7 +240,10 @@ public final class DrivenPlane implements DataPlane {
         if (leftOut.getViewersCount() > 0) {
             return alarm("the switch has no room for " + leftOut.getViewersCount() + " of the viewers: " + refusal);
         }
-        return hasLatelyRefused() ? alarm("the switch has refused a join or a move: " + refusal) : List.of();
+        if (hasLatelyRefused()) {
+            return alarm("the switch has refused a join or a move: " + refusal);
+        }
+        return uplink.faults().isEmpty() ? List.of() : alarm(String.join("; ", uplink.faults()), false);
     }
 
     private boolean hasLatelyRefused() {
@@ -226,9 +251,13 @@ public final class DrivenPlane implements DataPlane {
     }
 
     private static List<Concern> alarm(String detail) {
+        return alarm(detail, true);
+    }
+
+    private static List<Concern> alarm(String detail, boolean critical) {
         return List.of(Concern.newBuilder()
                 .setName("multicast")
-                .setCritical(true)
+                .setCritical(critical)
                 .setDetail(detail)
                 .build());
     }
@@ -275,7 +304,7 @@ public final class DrivenPlane implements DataPlane {
 
     /** After a failure, the next try waits for its second. */
     private void sendChanges() {
-        if (!underWay && !answering && error == null && (changes > doneChanges || nextTrial != null)) {
+        if (!underWay && !answering && error == null && (changes > doneChanges || nextTrial != null || uplink.hasRepeats())) {
             send();
         }
     }
@@ -386,12 +415,14 @@ public final class DrivenPlane implements DataPlane {
     }
 
     private void order(Layout next, boolean idle, Runnable onDone, Consumer<String> onFailed) {
-        boolean whole = hasTable && clockUs.getAsLong() >= wholeDueUs;
+        boolean tabled = hasTable;
+        boolean whole = tabled && clockUs.getAsLong() >= wholeDueUs;
         wholeDueUs = whole ? clockUs.getAsLong() + WHOLE_EVERY_US : wholeDueUs;
         Set<Flow> leave = new HashSet<>(whole ? mayBeJoined : done.flows());
         if (idle) {
             suspects.stream().limit(suspectsPerOrder).forEach(leave::add);
         }
+        leave.addAll(uplink.takeRepeats(suspectsPerOrder));
         leave.removeAll(next.flows());
         mayBeJoined.addAll(next.flows());
         Order order = whole
@@ -407,6 +438,9 @@ public final class DrivenPlane implements DataPlane {
                 done = next;
                 counted.setLoad(next.loadKbps(), clockUs.getAsLong());
                 awaitsTable &= !whole;
+                if (tabled) {
+                    uplink.onTaken(next.feeds(), seats::highestRanks);
+                }
                 mayBeJoined.removeAll(leave);
                 suspects.removeAll(leave);
                 onDone.run();
@@ -428,6 +462,9 @@ public final class DrivenPlane implements DataPlane {
 
     private void onResult(Result result, Consumer<Result> then) {
         underWay = false;
+        if (result.uplink() != null) {
+            uplink.speakOn(result.uplink());
+        }
         answering = true;
         then.accept(result);
         answering = false;

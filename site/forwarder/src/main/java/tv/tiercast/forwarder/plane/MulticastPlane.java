@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static tv.tiercast.forwarder.plane.MulticastSwitch.name;
 
+import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
@@ -34,17 +35,13 @@ import tv.tiercast.runtime.Loop;
  */
 public final class MulticastPlane implements DataPlane {
     private static final Logger LOG = LoggerFactory.getLogger(MulticastPlane.class);
-    private static final long DRAIN_POLL_US = 3_000;
 
     private final MulticastSwitch device;
     private final Supplier<Map<Long, String>> ports;
     private final Loop loop;
     private final LongSupplier clockUs;
-    private final UplinkMeter meter;
-    private final UplinkLossMeter loss = new UplinkLossMeter();
-    private final LeaveTime leaveTime;
+    private final UpstreamHost host;
     private final UpstreamMemberships upstream;
-    private final UpstreamAudit audit;
     private final TierWatch tiers;
     private final ReservedFeeds reserved;
     private final PortEntries entries;
@@ -78,14 +75,12 @@ public final class MulticastPlane implements DataPlane {
         this.ports = ports;
         this.loop = loop;
         this.clockUs = clockUs;
-        meter = new UplinkMeter(device);
-        leaveTime = new LeaveTime(statedLeaveTime, meter);
-        upstream = new UpstreamMemberships(device, meter, leaveTime, loss::longestPauseUs);
-        audit = new UpstreamAudit(device, upstream, meter, clockUs.getAsLong());
-        tiers = new TierWatch(upstream, meter, loss);
+        host = new UpstreamHost(device, statedLeaveTime, clockUs.getAsLong());
+        upstream = host.memberships;
+        tiers = new TierWatch(upstream, host.meter, host.loss);
         reserved = new ReservedFeeds(upstream);
         entries = new PortEntries(device);
-        surviving = new SurvivingGroups(device, meter, clockUs.getAsLong());
+        surviving = new SurvivingGroups(device, host.meter, clockUs.getAsLong());
         notes = new FlowNotes(device);
         tuners = new Tuners(upstream, entries);
         deadlines = new HandoffDeadlines(device, tuners, entries);
@@ -147,7 +142,7 @@ public final class MulticastPlane implements DataPlane {
                 before,
                 own -> save.accept(
                         learnt.clearSkews().addAllSkews(own.getSkewsList()).build()));
-        leaveTime.keep(
+        host.leaveTime.keep(
                 before.getLeaveUs(),
                 stayUs -> save.accept(learnt.setLeaveUs(stayUs).build()));
     }
@@ -177,8 +172,8 @@ public final class MulticastPlane implements DataPlane {
 
     @Override
     public long sentBytes(long nowUs) {
-        meter.read(nowUs);
-        return meter.totalBytes();
+        host.meter.read(nowUs);
+        return host.meter.totalBytes();
     }
 
     @Override
@@ -193,7 +188,7 @@ public final class MulticastPlane implements DataPlane {
 
     @Override
     public MeasuredLoss takeLoss() {
-        return loss.take(upstream.memberships());
+        return host.takeLoss();
     }
 
     @Override
@@ -237,9 +232,9 @@ public final class MulticastPlane implements DataPlane {
         step();
         entries.mend();
         device.disarmAllHandoffs();
-        audit.answer(0, clockUs.getAsLong());
+        host.answer(0, clockUs.getAsLong());
         device.listen(new UplinkListener());
-        device.tap(loss);
+        device.tap(host.loss);
         loop.every(UplinkMeter.EVERY_US, MICROSECONDS, () -> look(table));
         loop.every(1, SECONDS, this::tend);
     }
@@ -278,20 +273,17 @@ public final class MulticastPlane implements DataPlane {
         tiers.probes.yieldRoom();
         switcher.advance(roomKbps, nowUs);
         shareSpareRoom(feeds, wholeKbps);
-        upstream.leaveUnwanted(nowUs);
-        if (wholeKbps <= 0) {
-            leaveTime.onUplinkDown();
-        }
-        List<Flow> admitted = upstream.admit(wholeKbps, nowUs);
+        List<Flow> admitted = host.settle(wholeKbps, nowUs);
         reserved.yieldRoom();
         tiers.probes.yieldRoom();
         long nextUs = switcher.finishOpenings(roomKbps);
         shareSpareRoom(feeds, wholeKbps);
+        entries.withhold(host.challenged());
         deadlines.flushEntries(clockUs.getAsLong());
-        notes.set(Note.BORROWING, tiers.probes.borrowing());
+        notes.set(Note.BORROWING, Sets.union(tiers.probes.borrowing(), host.challenged()));
         device.join(admitted);
         notes.set(Note.AWAITED, tuners.awaited());
-        wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + DRAIN_POLL_US) : nextUs);
+        wakeAt(Math.min(nextUs, host.nextUs(nowUs)));
     }
 
     /** Probes get only what the reserved groups leave, and what they borrow costs those nothing. */
@@ -311,9 +303,7 @@ public final class MulticastPlane implements DataPlane {
 
     private void look(Holdings table) {
         long nowUs = clockUs.getAsLong();
-        meter.read(nowUs);
-        leaveTime.look(nowUs);
-        upstream.repeatLeaves(nowUs);
+        host.look(nowUs);
         if (tiers.look(table, nowUs)) {
             step();
         }
@@ -327,16 +317,14 @@ public final class MulticastPlane implements DataPlane {
         step();
         deadlines.repeat(clockUs.getAsLong());
         switcher.tend(nowUs);
-        audit.run(nowUs);
         List<String> faults = new ArrayList<>(device.faults());
+        faults.addAll(host.audit(nowUs));
         List<MulticastSwitch.Entry> untaken = entries.mend();
         notes.forgetLeavesWithout(entries.all());
         name(
                 faults,
                 "ports do not take their groups",
                 untaken.stream().map(MulticastSwitch.Entry::port).distinct().toList());
-        name(faults, "groups arrive though they were left", audit.unasked());
-        name(faults, "other senders use the site's groups, and take room on the uplink", audit.intruders());
         List<Concern> next = new ArrayList<>(tiers.concerns(tuners.shown()));
         if (!faults.isEmpty()) {
             next.add(Concern.newBuilder()
@@ -352,7 +340,7 @@ public final class MulticastPlane implements DataPlane {
         concerns = next;
     }
 
-    private final class UplinkListener implements MulticastSwitch.Listener {
+    private final class UplinkListener implements Uplink.Listener {
         @Override
         public void onKeyFrame(Flow flow, long agoUs) {
             long atUs = clockUs.getAsLong() - agoUs;
@@ -365,7 +353,7 @@ public final class MulticastPlane implements DataPlane {
 
         @Override
         public void onQuery(int group) {
-            loop.execute(() -> audit.answer(group, clockUs.getAsLong()));
+            loop.execute(() -> host.answer(group, clockUs.getAsLong()));
         }
     }
 }

@@ -7,7 +7,7 @@ import java.util.Set;
 import tv.tiercast.protocol.Concerns;
 
 /** A site's switch, with one uplink and a port for each line. What it has been told outlives the forwarder. */
-public interface MulticastSwitch {
+public interface MulticastSwitch extends Uplink {
     /** The switch copies this flow to this port. */
     record Entry(String port, Flow flow) {}
 
@@ -19,37 +19,9 @@ public interface MulticastSwitch {
         LEFT,
         /** The table has it, but its join waits for room or for a key frame. */
         AWAITED,
-        /** It is only listened to, in the room of a silent group that was left for that. */
+        /** It is only listened to, in room that is about to be given to another group. */
         BORROWING
     }
-
-    /** Hears the uplink, on any thread. */
-    interface Listener {
-        /** A key frame began to arrive this long ago, from this flow's source. */
-        void onKeyFrame(Flow flow, long agoUs);
-
-        /** The upstream switch asks whether the site still wants this group or, for 0, which ones it wants. */
-        void onQuery(int group);
-    }
-
-    /** Is shown what the uplink brings, in order, on any one thread. */
-    interface Tap {
-        /**
-         * One datagram's payload, which is valid only during the call.
-         *
-         * @param address as in {@link Feed}
-         * @param whole false if this is only its start
-         * @param atUs when it came, by a clock that serves only to compare datagrams
-         */
-        void onDatagram(long address, int source, byte[] data, int length, boolean whole, long atUs);
-
-        /** Datagrams have come that it was not shown. */
-        void onSkipped();
-    }
-
-    void listen(Listener listener);
-
-    void tap(Tap tap);
 
     /** All that the switch forwards by, whoever made it. */
     Set<Entry> entries();
@@ -85,20 +57,6 @@ public interface MulticastSwitch {
 
     /** Also those of an earlier forwarder. */
     void disarmAllHandoffs();
-
-    /** Asks the upstream switch for these flows. The message may be lost. */
-    void join(Collection<Flow> flows);
-
-    /** Asks again for flows that have brought nothing, in every way that the upstream switch might understand. */
-    default void joinSilent(Collection<Flow> flows) {
-        join(flows);
-    }
-
-    /** Spares the kept flows, which share these groups, even if one that is left then goes on too. */
-    void leave(Collection<Flow> flows, Set<Flow> kept);
-
-    /** What the uplink has brought, by group and real source. A count may start again from 0. */
-    Map<Flow, Long> receivedBytes();
 
     /** What is wrong with the switch's set-up at present. */
     List<String> faults();

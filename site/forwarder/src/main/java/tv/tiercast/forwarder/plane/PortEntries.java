@@ -17,6 +17,8 @@ final class PortEntries {
     /** Whether the switch has each entry whose count has touched 0 since the last flush. */
     private final Map<Entry, Boolean> inSwitch = new LinkedHashMap<>();
 
+    private Set<Flow> withheld = Set.of();
+
     PortEntries(MulticastSwitch device) {
         this.device = device;
     }
@@ -30,7 +32,17 @@ final class PortEntries {
     void remove(Entry entry) {
         if (screens.addTo(entry, -1) == 1) {
             screens.removeInt(entry);
-            inSwitch.putIfAbsent(entry, true);
+            inSwitch.putIfAbsent(entry, !withheld.contains(entry.flow()));
+        }
+    }
+
+    /** No port gets these flows until the next call, whoever has their entries. */
+    void withhold(Set<Flow> flows) {
+        if (!flows.equals(withheld)) {
+            screens.keySet().stream()
+                    .filter(entry -> flows.contains(entry.flow()) || withheld.contains(entry.flow()))
+                    .forEach(entry -> inSwitch.putIfAbsent(entry, isDue(entry)));
+            withheld = flows;
         }
     }
 
@@ -46,7 +58,7 @@ final class PortEntries {
         List<Entry> add = new ArrayList<>();
         List<Entry> remove = new ArrayList<>();
         for (Map.Entry<Entry, Boolean> each : inSwitch.entrySet()) {
-            if (screens.containsKey(each.getKey()) != each.getValue()) {
+            if (isDue(each.getKey()) != each.getValue()) {
                 (each.getValue() ? remove : add).add(each.getKey());
             }
         }
@@ -58,9 +70,14 @@ final class PortEntries {
     List<Entry> mend() {
         inSwitch.clear();
         Set<Entry> present = device.entries();
-        List<Entry> missing = absentFrom(lasting(present), screens.keySet());
-        device.change(missing, absentFrom(screens.keySet(), present));
+        Set<Entry> due = Sets.filter(screens.keySet(), this::isDue);
+        List<Entry> missing = absentFrom(lasting(present), due);
+        device.change(missing, absentFrom(due, present));
         return missing.isEmpty() ? missing : absentFrom(lasting(device.entries()), new HashSet<>(missing));
+    }
+
+    private boolean isDue(Entry entry) {
+        return screens.containsKey(entry) && !withheld.contains(entry.flow());
     }
 
     private Set<Entry> lasting(Set<Entry> present) {

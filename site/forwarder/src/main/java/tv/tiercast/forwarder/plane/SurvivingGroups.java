@@ -25,7 +25,7 @@ final class SurvivingGroups {
     private static final long LOOK_EVERY_US = 1_000_000;
 
     /** Longer than a group arrives once it is left, so that no join that was waiting for its room comes on top of it. */
-    private static final long DRAINED_US = 5_000_000;
+    static final long DRAINED_US = 5_000_000;
 
     private final MulticastSwitch device;
     private final UplinkMeter meter;

@@ -15,8 +15,19 @@ public interface SwitchDriver {
      *
      * @param error null if all of it was done. Otherwise any part may have been.
      * @param ports those that the switch has, or null if the driver does not say
+     * @param uplink null if the driver does not name one. It is the same object until the driver names another.
      */
-    record Result(@Nullable String error, @Nullable Set<String> ports) {}
+    record Result(@Nullable String error, @Nullable Set<String> ports, @Nullable NamedUplink uplink) {
+        public Result(@Nullable String error, @Nullable Set<String> ports) {
+            this(error, ports, null);
+        }
+    }
+
+    /** The switch's uplink, on which the driver leaves the speaking to the forwarder. */
+    interface NamedUplink extends Uplink {
+        /** The plane calls it once it has another. */
+        void close();
+    }
 
     /** Gives exactly one result, on any thread. No other order is sent until then. */
     void send(Order order, Consumer<Result> then);

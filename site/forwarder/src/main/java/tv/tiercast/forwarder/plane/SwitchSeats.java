@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.Holdings.Seat;
@@ -20,22 +21,25 @@ import tv.tiercast.protocol.ledger.Change;
 /** The viewers of a driven switch that are to have a picture, and the entries and groups which that takes. */
 final class SwitchSeats {
     /** All that a switch is to have. */
-    record Layout(Set<Entry> entries, Map<Flow, Integer> flowKbps) {
+    record Layout(Set<Entry> entries, Map<Flow, Feed> feeds) {
         static final Layout EMPTY = new Layout(Set.of(), Map.of());
 
         Set<Flow> flows() {
-            return flowKbps.keySet();
+            return feeds.keySet();
         }
 
         long loadKbps() {
-            return flowKbps.values().stream().mapToLong(kbps -> kbps).sum();
+            return feeds.values().stream().mapToLong(Feed::kbps).sum();
         }
 
         Layout confinedTo(Set<Entry> some) {
             Set<Flow> flows = some.stream().map(Entry::flow).collect(Collectors.toSet());
-            return new Layout(some, Map.copyOf(Maps.filterKeys(flowKbps, flows::contains)));
+            return new Layout(some, Map.copyOf(Maps.filterKeys(feeds, flows::contains)));
         }
     }
+
+    private static final BinaryOperator<Feed> DEARER = BinaryOperator.maxBy(
+            Comparator.comparingInt(Feed::kbps).thenComparingInt(Feed::channel).thenComparingLong(Feed::address));
 
     private final Map<Long, Seat> seats = new HashMap<>();
     /** The switch has had no room for their present seats. */
@@ -89,6 +93,10 @@ final class SwitchSeats {
         return entries;
     }
 
+    Map<Flow, Integer> highestRanks() {
+        return seats.values().stream().collect(Collectors.toMap(seat -> seat.feed().flow(), Seat::rank, Math::min));
+    }
+
     /** The whole layout's entries by priority, and within that group by group. */
     List<Entry> byImportance() {
         List<Map.Entry<Long, Seat>> all = new ArrayList<>(seats.entrySet());
@@ -125,8 +133,8 @@ final class SwitchSeats {
     }
 
     private Layout layoutOf(Map<Long, Feed> feeds) {
-        Map<Flow, Integer> flowKbps = new HashMap<>();
-        feeds.values().forEach(feed -> flowKbps.merge(feed.flow(), feed.kbps(), Math::max));
-        return new Layout(entriesOf(feeds), flowKbps);
+        Map<Flow, Feed> byFlow = new HashMap<>();
+        feeds.values().forEach(feed -> byFlow.merge(feed.flow(), feed, DEARER));
+        return new Layout(entriesOf(feeds), byFlow);
     }
 }

@@ -11,7 +11,7 @@ import tv.tiercast.protocol.ts.PacketReader;
 import tv.tiercast.protocol.ts.TsDatagrams;
 
 /** Counts the packets that each joined group lacks when it reaches the site, just as a viewer's receiver would, and times its pauses. */
-public final class UplinkLossMeter implements MulticastSwitch.Tap {
+public final class UplinkLossMeter implements Uplink.Tap {
     /** Any second lies within so many readings, 100 ms apart. */
     private static final int READINGS = 11;
 

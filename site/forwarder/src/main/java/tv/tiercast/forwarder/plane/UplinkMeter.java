@@ -18,7 +18,7 @@ final class UplinkMeter {
         long movedUs;
     }
 
-    private final MulticastSwitch device;
+    private final Uplink device;
     /** Each packet counts under its own source, and under any source. */
     private final Map<Flow, Count> counts = new HashMap<>();
 
@@ -26,13 +26,15 @@ final class UplinkMeter {
     private final Map<Flow, Long> lastRead = new HashMap<>();
 
     private long totalBytes;
+    private long countedUntilUs;
     private long movedUs = Long.MIN_VALUE;
 
-    UplinkMeter(MulticastSwitch device) {
+    UplinkMeter(Uplink device) {
         this.device = device;
     }
 
     void read(long nowUs) {
+        countedUntilUs = nowUs - device.countsLagUs();
         Map<Flow, Long> read = device.receivedBytes();
         for (Map.Entry<Flow, Long> each : read.entrySet()) {
             long before = lastRead.getOrDefault(each.getKey(), 0L);
@@ -50,6 +52,11 @@ final class UplinkMeter {
     void forgetIdle(long nowUs) {
         counts.values().removeIf(count -> nowUs - count.movedUs > IDLE_US);
         lastRead.keySet().retainAll(counts.keySet());
+    }
+
+    /** The last reading has all that came until then. */
+    long countedUntilUs() {
+        return countedUntilUs;
     }
 
     long totalBytes() {

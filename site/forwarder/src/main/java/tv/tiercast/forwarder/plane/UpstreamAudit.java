@@ -14,7 +14,7 @@ final class UpstreamAudit {
     /** After a deep cut, the uplink's queue alone can take a second to empty. */
     private static final long SLOW_LEAVE_US = 1_500_000;
 
-    private final MulticastSwitch device;
+    private final Uplink device;
     private final UpstreamMemberships upstream;
     private final UplinkMeter meter;
     private long lastUs;
@@ -22,7 +22,7 @@ final class UpstreamAudit {
     private List<Flow> unasked = List.of();
     private List<Flow> intruders = List.of();
 
-    UpstreamAudit(MulticastSwitch device, UpstreamMemberships upstream, UplinkMeter meter, long nowUs) {
+    UpstreamAudit(Uplink device, UpstreamMemberships upstream, UplinkMeter meter, long nowUs) {
         this.device = device;
         this.upstream = upstream;
         this.meter = meter;

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.forwarder.plane.LeaveChallenge.Stage;
 import tv.tiercast.forwarder.plane.UplinkLossMeter.Membership;
 
 /**
@@ -28,8 +29,6 @@ final class UpstreamMemberships {
     /** Soon enough for a standard switch to end a flow within its leave time, even if the first leave was lost. */
     private static final long REPEAT_LEAVE_US = 500_000;
 
-    private static final long DATAGRAM_KBIT_MICROS = 1_374 * 8_000;
-    private static final long JITTER_US = 3_000;
     private static final int SLOWEST_KBPS = 400;
     private static final int UNKNOWN_KBPS = Integer.MAX_VALUE;
 
@@ -57,7 +56,7 @@ final class UpstreamMemberships {
 
     private record Draining(int kbps, long pauseUs, long leftUs) {}
 
-    private final MulticastSwitch device;
+    private final Uplink device;
     private final UplinkMeter meter;
     private final LeaveTime leaveTime;
     private final ToLongFunction<Feed> pauses;
@@ -70,7 +69,7 @@ final class UpstreamMemberships {
     private long wantedKbps;
     private @Nullable Flow withheld;
 
-    UpstreamMemberships(MulticastSwitch device, UplinkMeter meter, LeaveTime leaveTime, ToLongFunction<Feed> pauses) {
+    UpstreamMemberships(Uplink device, UplinkMeter meter, LeaveTime leaveTime, ToLongFunction<Feed> pauses) {
         this.device = device;
         this.meter = meter;
         this.leaveTime = leaveTime;
@@ -81,13 +80,9 @@ final class UpstreamMemberships {
         return leaveTime.longestUs();
     }
 
-    long usualStayUs() {
-        return leaveTime.stayUs();
-    }
-
     /** How long after its leave this group frees its room, if the upstream switch keeps its time. */
     long drainUs(Feed feed) {
-        return leaveTime.stayUs() + silenceUs(feed.kbps(), pauses.applyAsLong(feed));
+        return leaveTime.drainUs(feed.flow(), feed.kbps(), pauses.applyAsLong(feed));
     }
 
     void want(Feed feed, int rank) {
@@ -190,7 +185,27 @@ final class UpstreamMemberships {
         repeatedUpToUs = nowUs - REPEAT_LEAVE_US;
         leave(draining.keySet().stream()
                 .filter(flow -> leftUs(flow) > afterUs && leftUs(flow) <= repeatedUpToUs)
+                .filter(flow -> leaveTime.stageOf(flow) != Stage.REJOINED)
                 .toList());
+    }
+
+    /** Ends a join that only a {@link LeaveChallenge} has made. */
+    void leaveAgain(Flow flow, long nowUs) {
+        Draining first = draining.get(flow);
+        if (first != null) {
+            draining.put(flow, new Draining(first.kbps, first.pauseUs, nowUs));
+        }
+        leaveTime.onLeftAgain(flow, nowUs);
+        leave(List.of(flow));
+    }
+
+    /** What the joined flows cost, with those that have yet to drain. */
+    long drawnKbps(long nowUs) {
+        return demands.values().stream().filter(demand -> demand.joined).mapToLong(demand -> demand.kbps).sum()
+                + draining.entrySet().stream()
+                        .filter(each -> isStillArriving(each.getKey(), each.getValue(), nowUs))
+                        .mapToLong(each -> each.getValue().kbps)
+                        .sum();
     }
 
     /** Tells the upstream switch, sparing the joined flows that share these groups. */
@@ -294,20 +309,20 @@ final class UpstreamMemberships {
         demand.wantedUs = Long.MAX_VALUE;
         long pauseUs = demand.feed == null ? Pauses.UNKNOWN_US : pauses.applyAsLong(demand.feed);
         draining.put(demand.flow, new Draining(demand.kbps, pauseUs, nowUs));
-        leaveTime.onLeft(demand.flow, pauseUs, nowUs);
+        leaveTime.onLeft(demand.flow, knownKbps(demand.kbps), pauseUs, nowUs);
         return demand.flow;
     }
 
     private boolean isStillArriving(Flow flow, Draining left, long nowUs) {
         long sinceUs = nowUs - left.leftUs;
-        long silenceUs = silenceUs(left.kbps, sinceUs <= leaveUs() + JITTER_US ? left.pauseUs : 0);
+        long silenceUs = leaveTime.silenceUs(knownKbps(left.kbps), sinceUs <= leaveUs() + LeaveTime.JITTER_US ? left.pauseUs : 0);
         return sinceUs < leaveTime.stayUs() + silenceUs
-                || (sinceUs <= leaveUs() + LONGEST_OVERSTAY_US && meter.hasMovedSince(flow, nowUs - silenceUs));
+                || leaveTime.stageOf(flow) != null
+                || (sinceUs <= leaveUs() + LONGEST_OVERSTAY_US
+                        && meter.hasMovedSince(flow, meter.countedUntilUs() - silenceUs));
     }
 
-    /** How long a flow must be silent to count as ended. It is at least the time of two datagrams. */
-    private long silenceUs(int kbps, long pauseUs) {
-        long datagramsUs = 2 * DATAGRAM_KBIT_MICROS / (kbps == UNKNOWN_KBPS ? SLOWEST_KBPS : kbps);
-        return Math.max(datagramsUs, leaveTime.doubtUs(pauseUs)) + JITTER_US;
+    private static int knownKbps(int kbps) {
+        return kbps == UNKNOWN_KBPS ? SLOWEST_KBPS : kbps;
     }
 }

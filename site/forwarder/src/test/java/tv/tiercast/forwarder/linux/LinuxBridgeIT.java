@@ -22,6 +22,7 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.forwarder.TestStreams;
 import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.Flow;
@@ -44,7 +45,7 @@ class LinuxBridgeIT {
         assertThat(TestNamespace.runInside(Inside.class, "")).contains("all checked");
     }
 
-    static final class Inside implements MulticastSwitch.Listener {
+    static final class Inside implements Uplink.Listener {
         private final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
 
         public static void main(String[] args) throws Exception {
@@ -112,7 +113,7 @@ class LinuxBridgeIT {
             bridge.join(joined.stream().map(each -> each.feed().flow()).toList());
             assertThat(meter.take(joined).getGroupsList()).isEmpty();
             Thread.sleep(100); // for earlier datagrams to leave the ring
-            bridge.tap(new MulticastSwitch.Tap() {
+            bridge.tap(new Uplink.Tap() {
                 @Override
                 public void onDatagram(long address, int source, byte[] data, int length, boolean whole, long atUs) {
                     mayRead.acquireUninterruptibly();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.forwarder.TestStreams;
 import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
@@ -23,7 +24,7 @@ import tv.tiercast.testing.TestNamespace;
  * What counting upstream loss costs, in a namespace of its own. One thread sends 500 groups as fast as it can, and
  * leaves out one datagram in a hundred. The kernel copies into the ring on the sender's time.
  */
-public final class LossMeterBenchmark implements MulticastSwitch.Tap {
+public final class LossMeterBenchmark implements Uplink.Tap {
     private static final int GROUPS = 500;
     private static final int ROUNDS = 3_200;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();

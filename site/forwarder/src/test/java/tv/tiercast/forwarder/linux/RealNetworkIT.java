@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
@@ -483,7 +484,7 @@ class RealNetworkIT {
         static void whatVanishesIsServedAgain(BridgedSite site) throws Exception {
             AtomicInteger queries = new AtomicInteger();
             try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
-                bridge.listen(new MulticastSwitch.Listener() {
+                bridge.listen(new Uplink.Listener() {
                     @Override
                     public void onKeyFrame(Flow flow, long agoUs) {}
 

@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tv.tiercast.forwarder.plane.MulticastSwitch.Tap;
+import tv.tiercast.forwarder.plane.Uplink.Tap;
 
 class UdpUnpackerTest {
     private final List<Integer> lengths = new ArrayList<>();

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.relay.play.StreamSink;
@@ -13,7 +14,7 @@ public interface LinePorts {
     /** Is told each IGMP report with its port, on any thread. A port's flood is cut off before it gets here. */
     void listen(BiConsumer<String, List<IgmpRecord>> listener);
 
-    void tapUplink(MulticastSwitch.Tap tap);
+    void tapUplink(Uplink.Tap tap);
 
     /** 0 while the port is missing or has no carrier. It is another number if the port has been replaced. */
     int indexOf(String port);

@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.forwarder.linux.BridgeView;
 import tv.tiercast.forwarder.linux.PacketRing;
 import tv.tiercast.forwarder.linux.QueueDrops;
@@ -78,7 +79,7 @@ public final class BridgeLines implements LinePorts {
     }
 
     @Override
-    public void tapUplink(MulticastSwitch.Tap tap) {
+    public void tapUplink(Uplink.Tap tap) {
         ring.showTo(tap);
     }
 

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.client.receive.TierCache;
 import tv.tiercast.client.receive.TsProgram;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
@@ -19,7 +20,7 @@ import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.runtime.RecentLines;
 
 /** A cache for each group that the uplink brings, whoever watches it. One thread feeds it, and any may look tiers up. */
-public final class UplinkTiers implements MulticastSwitch.Tap {
+public final class UplinkTiers implements Uplink.Tap {
     /** A group that has brought nothing for this long has been left, or has died. */
     static final long GONE_MS = 1_000;
 

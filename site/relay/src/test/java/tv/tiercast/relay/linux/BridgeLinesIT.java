@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.forwarder.linux.IgmpPackets;
 import tv.tiercast.forwarder.linux.KernelSocket;
 import tv.tiercast.forwarder.linux.PacketFilter;
@@ -147,7 +148,7 @@ class BridgeLinesIT {
         void rtpWithAWrongChecksumIsNotRead() throws Exception {
             BlockingQueue<Integer> numbers = new LinkedBlockingQueue<>();
             try (PacketRing ring = new PacketRing(lines.indexOf("line"))) {
-                ring.showTo(new MulticastSwitch.Tap() {
+                ring.showTo(new Uplink.Tap() {
                     @Override
                     public void onDatagram(
                             long address, int source, byte[] data, int length, boolean whole, long atUs) {
@@ -199,7 +200,7 @@ class BridgeLinesIT {
         }
 
         private void awaitVideo() throws Exception {
-            try (PacketSocket box = new PacketSocket(tv, PacketFilter.wholeDatagrams())) {
+            try (PacketSocket box = new PacketSocket(tv, PacketFilter.wholeDatagrams(0))) {
                 await(() -> {
                     send(Showings.MOST_PACKETS);
                     return box.receive(heard);
