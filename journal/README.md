@@ -123,7 +123,8 @@ Read these first. They shaped the product most.
 - [full-switch](full-switch.md): A cut always gets through a driven switch.
 - [measured-upstream-loss](measured-upstream-loss.md): The forwarder counts each group's loss, in place of a vote among viewers.
 - [flow-notes](flow-notes.md): What a bridge remembers for the next forwarder, and for `--rejoin`.
-- [leave-time](leave-time.md): A left group costs its rate for a configured time, in place of three learners.
+- [leave-time](leave-time.md): How long a left group costs its rate, and how a challenge proves fast leave.
+- [one-igmp-host](one-igmp-host.md): The forwarder speaks IGMP for drivers too, with the code that serves the bridge.
 - [bytes-on-the-wire](bytes-on-the-wire.md): A packet's overhead is counted as it is on the wire.
 - [new-ports](new-ports.md): A bridge's port is guarded from its first packet.
 - [snmp-rows](snmp-rows.md): When an SNMP row that says "down" is believed.

@@ -94,3 +94,36 @@ The expected failure is therefore replaced by `DrainingGroupsTest.oneDuringANewF
 ## The third choice: slow until measured
 
 The `wire` fixer, a model, followed that reader. [The first leave now waits 3 s](bugs/stall-in-the-first-leave-overfills.md).
+
+## The fourth choice: a challenge
+
+The third choice made a quiet site pay. A tester's six planned swaps behind fast leave lost 83, 77, 74 and 86 pictures in four of them, where 0.6.0 had passed. Its site has one viewer, no spare room, and no stream on the air before that viewer, so no unwatched tier could have been tried.
+
+The argument under "Why the first leave has no fix" assumes that the site only waits. It can also ask. A stalled stream does not care what the site sends, while a stopped one comes back when it is joined. That needs only the left group's own room, which is still counted.
+So the site leaves A, waits for a silence that is longer than A's pauses, joins A, and leaves it again when it is back. If A then stops for longer than the first gap, the switch has fast leave. A slow switch fails by sending on, and is told nothing more.
+
+This is now the only way to trust fast leave. The control by other traffic, the pair of leaves at a site with one group and the rule for an uplink that is down are deleted. The known issue of a stall that outlasts the first leave went with them.
+
+| Detail | Why |
+|---|---|
+| No port gets A's return | Its gap would be reported as the line's loss. |
+| A must flow for 20 ms | The first draft left at the first packet. Two older tests, in which a stream turns to rare bursts just as it is left, then took a slow switch for a fast one. |
+| Each silence is 250 ms while the uplink is overfull | By reckoning, a link that has just begun to drop 70% gives a thin stream two long gaps in about one try in twenty. |
+| Only a switch that is unknown is challenged | The first draft challenged at every leave. A stall behind a known slow switch then restarted its 2 s, and the viewer was dark for 1,166 ms more. A leave that looks fast makes the switch unknown again. |
+| One stay under 1.9 s is not believed | A stall that begins in the middle of the first leave is the same bug. |
+| The challenged group is noted as borrowing | If the forwarder dies while it is joined, `--rejoin` leaves it first. |
+
+A planned swap at an unknown switch is timed for a challenge that passes. Nothing can serve both kinds, since they need leaves 3 s apart.
+
+| A site's first swap without room, on simulated time | Before | Now |
+|---|---|---|
+| Fast leave: port without packets | 3.0 s | under 0.1 s |
+| Fast leave, in a cut | 3.0 s | under 0.65 s |
+| A switch that takes 2 s: port without packets | 1.0 s | 1.0 s |
+| The same: the wait from then to a key frame, 1 s apart | under 0.15 s | 0.3 s |
+
+With key frames 2 s apart, that last wait is a second longer, by reckoning. A slow switch's time is saved, so it is paid once for each disk, where the fast one paid after every start.
+
+On real processes, the tester's six swaps lost 8, 4, 4, 45, 4 and 5 pictures. With the first draft they lost 7, 7, 16, 4, 35 and none. The long ones are key frames missed among scene cuts, as in the runs of the second choice.
+
+A switch that loses fast leave while the forwarder runs is still trusted for one leave. A challenge at every leave would end that, but would add 0.1 s to every channel change at a full site and 0.6 s to every cut.

@@ -308,6 +308,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [one-homes-overflow-lowers-another](one-homes-overflow-lowers-another.md): One home's overflow lowered a silent screen of another home.
 - [one-list-numbers-channels-two-ways](one-list-numbers-channels-two-ways.md): Boxes got the wrong programme, as one list was numbered in two ways.
 - [one-lossy-second-ties-two-homes](one-lossy-second-ties-two-homes.md): One lossy second tied two homes together for good.
+- [driver-was-half-an-igmp-host](driver-was-half-an-igmp-host.md): With Open vSwitch, one lost leave overfilled a cut uplink unseen, and VLANs went dark.
 - [one-lost-leave-keeps-a-group](one-lost-leave-keeps-a-group.md): One lost leave kept a cut group on the uplink for over 6 s.
 - [one-lost-report-behind-a-slow-path](one-lost-report-behind-a-slow-path.md): Behind a slow path, one lost report got a viewer lowered.
 - [one-upgraded-controller-stops-the-others](one-upgraded-controller-stops-the-others.md): One upgraded controller stopped the other two.

@@ -24,5 +24,7 @@ Never trusting a measurement closes both. That was the first design, which darke
 
 `byDefaultASwapAtAFullSiteIsDarkOnlyUntilALeaveIsMeasured` bounds the default's cost, on simulated time. Behind fast leave, the first swap is dark for under 3.03 s and the next for under 20 ms. Behind a switch that takes 2 s, it is 1.03 s and 80 ms. Each still meets its key frame.
 
+**Later,** [a challenge](../leave-time.md#the-fourth-choice-a-challenge) ended both the second bug and the 3 s behind fast leave.
+
 **Tests.** `DrainingGroupsTest.norDoesOneDuringANewForwardersFirstLeave` was the expected failure. `tools/rechecks/stalled-group-overfills-nothing.py` judges the packets behind a real bridge.
 Without the fix, it showed both groups for 1.2 s.

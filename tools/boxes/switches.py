@@ -3,6 +3,7 @@
 
   observe   boxes play on through a trial's cut and parking, and the trial reports both
   ovs       Open vSwitch is steered through a cut, while its driver hangs, refuses and dies; it needs /dev/net/tun
+  vlans     its VLANs, bonds and rules keep their effect, and a cut waits for an upstream switch without fast leave
   speed     milliseconds for which Open vSwitch's driver holds up a channel change and a cut
 """
 import argparse
@@ -11,6 +12,7 @@ import json
 import os
 import signal
 import socket
+import struct
 import subprocess
 import tempfile
 import time
@@ -25,11 +27,12 @@ from video import broadcast, encode
 
 TIERS_KBPS = (500, 1500)
 LOW, HIGH = 0, 1
+SOL_PACKET, PACKET_AUXDATA = 263, 8
 DRIVER = Path(__file__).resolve().parents[2] / "examples/drivers/ovs.py"
 
 
-def open_site(folder: Path, flags: str) -> Site:
-    site = Site(folder, 3)
+def open_site(folder: Path, flags: str, lines: int = 3) -> Site:
+    site = Site(folder, lines)
     site.write_ports()
     site.forwarder_flags = flags
     return site
@@ -43,16 +46,21 @@ def go_on_air(site: Site) -> None:
 
 
 def groups_at(interface: str) -> set[str]:
-    """Those that reach it in the next half second, whether or not anybody there has joined them."""
+    return {group for group, _ in tagged_groups_at(interface)}
+
+
+def tagged_groups_at(interface: str) -> set[tuple[str, int]]:
+    """Those that reach it in the next half second, whether or not anybody there has joined them, each with its VLAN or 0."""
     with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as wire:
         wire.bind((interface, 3))
+        wire.setsockopt(SOL_PACKET, PACKET_AUXDATA, 1)
         wire.settimeout(0.5)
         seen, until_s = set(), time.monotonic() + 0.5
         try:
             while time.monotonic() < until_s:
-                packet = wire.recv(20)
+                packet, notes, _, _ = wire.recvmsg(20, 64)
                 if packet[12:16] == socket.inet_aton(HEAD_END):
-                    seen.add(socket.inet_ntoa(packet[16:20]))
+                    seen.add((socket.inet_ntoa(packet[16:20]), struct.unpack("16xH2x", notes[0][2])[0] & 0xFFF))
         except TimeoutError:
             pass
         return seen
@@ -157,6 +165,54 @@ def ovs(folder: Path) -> None:
     print(site.log_of("forwarder"))
 
 
+def vlans(folder: Path) -> None:
+    """Television is on VLAN 40, and cameras on VLAN 10. A second bridge tags for the head-end, since a kernel may lack VLANs."""
+    site = open_site(folder, f"--driver {DRIVER} --driver-arg ovs0 --driver-arg trunk", 6)
+    (folder / "ports.csv").write_text("viewer,port\n1,line1\n2,line2\n3,pair\n4,line3\n")
+    ip(["link add trunk up type veth peer name far", "link set far up", "link set down0 type bridge_slave fastleave off",
+        *(f"link set {port} nomaster" for port in ("up0", "line4", "line5"))])
+    start_ovs(folder, ["trunk", "line1", "line2", "line3", "line6"])
+    subprocess.run("""ovs-vsctl add-br head -- set bridge head datapath_type=netdev -- add-port head up0 tag=40 -- add-port head far
+        -- add-bond ovs0 pair line4 line5 tag=40 -- set port trunk trunks=10,40 -- set port line1 tag=40 -- set port line2 trunks=40
+        -- set port line3 tag=10 -- set port line6 tag=10""".split(), check=True)
+    subprocess.run("ovs-ofctl add-flow ovs0 priority=5,ip,nw_dst=239.7.7.2,actions=drop".split(), check=True)
+    go_on_air(site)
+    for viewer in (1, 2, 3):
+        site.spawn(f"viewer-{viewer}", f"watch --cluster keys/cluster.json --viewer {viewer} --channel 1 --bandwidth-kbps 20000")
+
+    def await_tier(rung: int) -> None:
+        group = tier_group(1, rung)
+        await_that("each line has its group with its own tag", lambda: (
+            [tagged_groups_at(line) for line in ("tv1", "tv2", "tv3")] == [{(group, 0)}, {(group, 40)}, set()]
+            and groups_at("tv4") | groups_at("tv5") == {group}))
+
+    await_tier(HIGH)
+    assert site.run("watch --viewer 4 --for 0", check=False).returncode != 0 and "get none: line3 line6" in site.log_of("forwarder")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as camera, ThreadPoolExecutor() as pool:
+        camera.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"tv3")
+        camera.bind((HEAD_END, 0))
+
+        def films() -> bool:
+            seen = pool.submit(groups_at, "tv6")
+            while not seen.done():
+                for group in ("239.7.7.2", "239.7.7.1"):
+                    camera.sendto(b"picture", (group, 5004))
+                time.sleep(0.02)
+            return seen.result() == {"239.7.7.1"}
+        await_that("another VLAN's multicast goes by the operator's rules", films)
+    print("The operator's VLANs and rules keep their effect.")
+
+    with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as wire, ThreadPoolExecutor() as pool:
+        wire.bind(("up0", 3))
+        wire.settimeout(60)
+        pool.submit(site.run, "budget 0 1")
+        while socket.inet_ntoa(wire.recv(20)[16:20]) != tier_group(1, LOW):
+            pass
+        assert groups_at("up0") == {tier_group(1, LOW)}
+    await_tier(LOW)
+    print("The lower tier came only once the upper had stopped.")
+
+
 def speed(folder: Path) -> None:
     lines = range(1, Site(folder, 200).lines + 1)
     start_ovs(folder, ["up0", *(f"line{line}" for line in lines)])
@@ -177,7 +233,7 @@ def speed(folder: Path) -> None:
 
 
 def main() -> None:
-    trials = {trial.__name__: trial for trial in (observe, ovs, speed)}
+    trials = {trial.__name__: trial for trial in (observe, ovs, vlans, speed)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("trial", choices=trials)
     parser.add_argument("--folder", type=Path, help="an empty one, in which the logs are kept")

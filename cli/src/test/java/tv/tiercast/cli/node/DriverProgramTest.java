@@ -59,6 +59,19 @@ class DriverProgramTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "up0"                                | needs an "interface"
+            {"interface": "up0", "vlan": 4095}   | needs an "interface"
+            {"interface": "up0", "vlan": "tv"}   | needs an "interface"
+            {"interface": "no-such-cable"}       | cannot speak IGMP on its uplink no-such-cable
+            """)
+    void anUplinkThatCannotBeUsedFailsTheOrder(String uplink, String error) {
+        try (DriverProgram driver = start("read line; echo '{\"id\": 1, \"ok\": true, \"uplink\": " + uplink + "}'", 60)) {
+            assertThat(ask(driver).error()).contains(error);
+        }
+    }
+
     @Test
     void anErrorOutweighsOk() {
         try (DriverProgram driver =

@@ -16,6 +16,11 @@ class OtherSwitchesIT {
     }
 
     @Test
+    void openVswitchKeepsItsVlansAndACutWaitsForTheUpstreamSwitch(@TempDir Path home) throws Exception {
+        assertThat(BoxesIT.run(home, "switches.py", "vlans")).contains("keep their effect", "the upper had stopped");
+    }
+
+    @Test
     void nothingIsConfirmedThatOpenVswitchHasNotDone(@TempDir Path home) throws Exception {
         assertThat(BoxesIT.run(home, "switches.py", "ovs"))
                 .contains(

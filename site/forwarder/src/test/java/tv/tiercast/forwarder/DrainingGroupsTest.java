@@ -301,44 +301,101 @@ class DrainingGroupsTest extends MulticastPlaneRig {
         rig.world.runFor(ofSeconds(4));
 
         assertThat(device.gets("p1")).containsExactly(2_500);
-        OpenBug.breaks(
-                "A stream that stalls all through a leave makes the switch pass for one with fast leave.",
-                () -> assertThat(device.peakKbps).isLessThanOrEqualTo(5_000));
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
     }
 
-    /** The first swap waits out the standard 3 s, less what the switch goes on sending, and two datagrams. The second knows the switch. */
+    /** The first stall begins so long after a leave, and the second with the next leave. */
+    @ParameterizedTest
+    @CsvSource({"0, 30", "0, 60", "0, 120", "0, 300", "0, 900", "0, 1100", "0, 3500", "100, 200", "400, 3000", "1200, 3000"})
+    void noTwoStallsMakeASlowSwitchPassForAQuickerOne(long afterMs, long lastsMs) {
+        loseFastLeave(MEASURED);
+        play(0, place(1, 6, 4_500, REQUESTED));
+        device.mutedFromMs = rig.world.nowMs() + afterMs;
+        device.mutedUntilMs = device.mutedFromMs + lastsMs;
+        commit(5_000, place(1, 7, 4_500, REQUESTED));
+        rig.world.runFor(ofSeconds(8));
+        device.mutedFromMs = rig.world.nowMs();
+        device.mutedUntilMs = device.mutedFromMs + 1_800;
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(5));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+        assertThat(device.gets("p1")).containsExactly(2_500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {40, 70, 130, 300, 700, 1_500})
+    void norDoesAStreamThatTurnsToBurstsAsItIsLeft(long burstMs) {
+        loseFastLeave(MEASURED);
+        play(13, place(1, 7, 4_500, REQUESTED));
+        device.burstMs = burstMs;
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(6));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+    }
+
+    /** An unknown switch is hoped to be fast, and a slow one then costs the standard 3 s, less what it goes on sending. */
     @ParameterizedTest
     @CsvSource({
-        "2, 0, 3030, 20",
-        "2, 300, 3030, 20",
-        "2, 950, 3030, 20",
+        "2, 0, 100, 20",
+        "2, 300, 100, 20",
+        "2, 950, 100, 20",
         "2000, 0, 1030, 80",
         "2000, 300, 1030, 80",
         "2000, 950, 1030, 80"
     })
-    void byDefaultASwapAtAFullSiteIsDarkOnlyUntilALeaveIsMeasured(
-            long leaveMs, long phaseMs, int firstMs, int laterMs) {
+    void byDefaultEvenASitesFirstSwapMeetsItsKeyFrame(long leaveMs, long phaseMs, int firstMs, int laterMs) {
         loseFastLeave(MEASURED);
         device.leaveMs = leaveMs;
         play(phaseMs, place(1, 7, 1_500, REQUESTED), place(2, 6, 400, REQUESTED));
 
-        assertThat(darkMsOfARaiseTo(2_500)).isLessThan(firstMs);
-        assertThat(darkMsOfARaiseTo(4_500)).isLessThan(laterMs);
+        assertThat(darkMsOfARaiseTo(2_500, 300)).isLessThan(firstMs);
+        assertThat(darkMsOfARaiseTo(4_500, 150)).isLessThan(laterMs);
     }
 
-    private long darkMsOfARaiseTo(int kbps) {
+    private long darkMsOfARaiseTo(int kbps, long mostLeadMs) {
         List<Moment> moments = device.record("p1");
         commit(kbps + 400, place(1, 7, kbps, RECOVERY));
         rig.world.runFor(ofSeconds(8));
 
         assertThat(device.gets("p1")).containsExactly(kbps);
         assertThat(device.peakKbps).isEqualTo(kbps + 400);
-        assertThat(Math.floorMod(-firstWith(kbps, moments), device.keyFrameMs)).isBetween(5L, 150L);
+        assertThat(Math.floorMod(-firstWith(kbps, moments), device.keyFrameMs)).isBetween(5L, mostLeadMs);
         return moments.stream().filter(moment -> moment.kbps().isEmpty()).count();
     }
 
+    /** The uplink may be dropping packets, so each silence must be a long one. */
     @Test
-    void aFullSiteWithOneGroupWaitsAtItsFirstTwoLeavesOnly() {
+    void behindFastLeaveASitesFirstCutIsDarkForLessThanAKeyFrameAndNoPortGetsTheOldGroupAgain() {
+        loseFastLeave(MEASURED);
+        device.leaveMs = 2;
+        List<Moment> moments = play(0, place(1, 7, 4_500, REQUESTED));
+        long cutMs = rig.world.nowMs();
+        commit(3_000, place(1, 7, 2_500, BUDGET));
+        device.excessAboveKbps = 3_000;
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(firstWith(2_500, moments) - cutMs).isLessThan(650);
+        assertThat(moments).filteredOn(moment -> moment.kbps().contains(4_500)).hasSizeLessThan(5);
+        assertThat(device.excessMs).isLessThan(30);
+        assertThat(device.peakKbps).isEqualTo(4_500);
+    }
+
+    @Test
+    void aSwitchThatWasSlowIsFoundToHaveGainedFastLeave() {
+        tryTheSwitch(2_000, 0);
+        device.leaveMs = 2;
+        play(0, place(1, 5, 4_500, REQUESTED));
+        List<Moment> moments = device.record("p1");
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(moments).filteredOn(moment -> moment.kbps().isEmpty()).hasSizeLessThan(100);
+    }
+
+    @Test
+    void aFullSiteWithOneGroupWaitsOnlyForOneChallenge() {
         loseFastLeave(MEASURED);
         device.leaveMs = 0;
         play(0, place(1, 5, 4_500, REQUESTED));
@@ -350,7 +407,7 @@ class DrainingGroupsTest extends MulticastPlaneRig {
             assertThat(moments.stream()
                             .filter(moment -> moment.kbps().isEmpty())
                             .count())
-                    .isLessThan(channel < 8 ? 3_020 : 20);
+                    .isLessThan(channel == 6 ? 100 : 20);
         }
     }
 

@@ -15,10 +15,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.forwarder.plane.SwitchDriver.NamedUplink;
 import tv.tiercast.simulator.World;
 
 /** A switch and its upstream, millisecond by millisecond. A group's address holds its channel and rate. */
-final class FakeSwitch implements MulticastSwitch {
+final class FakeSwitch implements MulticastSwitch, NamedUplink {
     static final int SOURCE = 0xC0000201;
 
     /** What a port got in one millisecond. */
@@ -275,6 +276,9 @@ final class FakeSwitch implements MulticastSwitch {
     public Map<Flow, Long> receivedBytes() {
         return Map.copyOf(bytes);
     }
+
+    @Override
+    public void close() {}
 
     @Override
     public List<String> faults() {

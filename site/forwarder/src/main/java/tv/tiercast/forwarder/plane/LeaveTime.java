@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * How long the upstream switch goes on sending a flow that the site has left. Unless the operator has stated that, every
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * it has passed a {@link LeaveChallenge}. See journal/leave-time.md.
  */
 final class LeaveTime {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaveTime.class);
+
     /** What comes this soon after a leave may have been in the uplink's queue. */
     static final long PROMPT_US = 250_000;
 
@@ -165,6 +169,9 @@ final class LeaveTime {
     }
 
     private void settleOn(long stayUs) {
+        if (usualStayUs == UNKNOWN) {
+            LOG.info("The upstream switch {}", stayUs == 0 ? "has fast leave" : "keeps a left group for " + stayUs / 1_000 + " ms");
+        }
         usualStayUs = stayUs;
         if (Math.abs(stayUs - savedStayUs) > PROMPT_US) {
             savedStayUs = stayUs;
