@@ -23,7 +23,7 @@ A driver that names no uplink works as before. The same host runs over it, with 
 ## When the host acts
 
 It follows what the driver has confirmed. Leaving sooner would gain the 15 ms of an order in a cut, but would darken viewers whose cut the driver then refuses.
-Confirmations do not wait for a drain, just as on the bridge. At a full site behind a slow switch, that would hold every answer for 2 s.
+At first no confirmation waited for a drain, as on the bridge. `OtherSwitchesIT` then failed, rightly: with a driver, `in_force` had always meant that the lines have their new groups. So answers wait for the joins of an overfull uplink. They wait for no other join, since a busy, full site behind a slow switch always has one.
 
 ## The operator's switch
 

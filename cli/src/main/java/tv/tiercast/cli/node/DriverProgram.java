@@ -176,8 +176,9 @@ final class DriverProgram implements SwitchDriver, AutoCloseable {
         String name = named.path("interface").asText();
         int vlan = named.hasNonNull("vlan") ? named.get("vlan").asInt(-1) : 0;
         if (!name.matches("[!-~]{1,15}") || vlan < 0 || vlan > HIGHEST_VLAN) {
-            throw new IOException("its \"uplink\" needs an \"interface\" of up to 15 characters, and may have a \"vlan\" up to "
-                    + HIGHEST_VLAN + ": " + quote(named.toString()));
+            throw new IOException(
+                    "its \"uplink\" needs an \"interface\" of up to 15 characters, and may have a \"vlan\" up to "
+                            + HIGHEST_VLAN + ": " + quote(named.toString()));
         }
         try {
             LinuxUplink known = uplink;

@@ -67,7 +67,8 @@ class DriverProgramTest {
             {"interface": "no-such-cable"}       | cannot speak IGMP on its uplink no-such-cable
             """)
     void anUplinkThatCannotBeUsedFailsTheOrder(String uplink, String error) {
-        try (DriverProgram driver = start("read line; echo '{\"id\": 1, \"ok\": true, \"uplink\": " + uplink + "}'", 60)) {
+        try (DriverProgram driver =
+                start("read line; echo '{\"id\": 1, \"ok\": true, \"uplink\": " + uplink + "}'", 60)) {
             assertThat(ask(driver).error()).contains(error);
         }
     }

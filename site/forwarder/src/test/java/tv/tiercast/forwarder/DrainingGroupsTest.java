@@ -306,7 +306,18 @@ class DrainingGroupsTest extends MulticastPlaneRig {
 
     /** The first stall begins so long after a leave, and the second with the next leave. */
     @ParameterizedTest
-    @CsvSource({"0, 30", "0, 60", "0, 120", "0, 300", "0, 900", "0, 1100", "0, 3500", "100, 200", "400, 3000", "1200, 3000"})
+    @CsvSource({
+        "0, 30",
+        "0, 60",
+        "0, 120",
+        "0, 300",
+        "0, 900",
+        "0, 1100",
+        "0, 3500",
+        "100, 200",
+        "400, 3000",
+        "1200, 3000"
+    })
     void noTwoStallsMakeASlowSwitchPassForAQuickerOne(long afterMs, long lastsMs) {
         loseFastLeave(MEASURED);
         play(0, place(1, 6, 4_500, REQUESTED));

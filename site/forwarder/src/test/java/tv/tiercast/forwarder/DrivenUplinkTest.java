@@ -75,13 +75,17 @@ class DrivenUplinkTest {
 
     @ParameterizedTest
     @CsvSource({"2000, , 3050", "2000, 2000, 2050", "2, , 650", "2, 0, 50"})
-    void theNewTierComesOnceTheOldHasStopped(long leaveMs, Long statedMs, long withinMs) {
+    void aCutIsConfirmedOnceTheOldTierHasStoppedAndTheNewHasCome(long leaveMs, Long statedMs, long withinMs) {
         device.leaveMs = leaveMs;
         leaveTime = statedMs == null ? null : ofMillis(statedMs);
         restart();
         watch();
         cut();
-        run(withinMs);
+        rig.world.runUntil(
+                "the cut is confirmed",
+                ofMillis(withinMs),
+                () -> agent.events.stream()
+                        .anyMatch(event -> event.getInstalled().getVersion() == 2));
 
         assertThat(device.gets("p1")).containsExactly(2_500);
         assertThat(device.peakKbps).isEqualTo(4_500);

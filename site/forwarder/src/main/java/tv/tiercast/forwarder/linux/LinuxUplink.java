@@ -62,7 +62,7 @@ public final class LinuxUplink implements NamedUplink {
             tap.bindTo(index);
             ring.bindTo(index);
         } catch (LastErrorException e) {
-            throw new OperationFailedException(e.getMessage(), e);
+            throw new OperationFailedException("cannot listen: " + e.getMessage(), e);
         }
         tap.reporter.forgetOldQuerier();
     }

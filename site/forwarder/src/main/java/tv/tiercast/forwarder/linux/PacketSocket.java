@@ -95,7 +95,9 @@ public final class PacketSocket implements AutoCloseable {
     void sendOnVlan(ByteBuffer packet, int group, int vlan) {
         if (vlan != 0) {
             int bytes = packet.position();
-            packet.put(TAG_BYTES, packet, 0, bytes).putInt(0, vlan << 16 | ETH_P_IP).position(TAG_BYTES + bytes);
+            packet.put(TAG_BYTES, packet, 0, bytes)
+                    .putInt(0, vlan << 16 | ETH_P_IP)
+                    .position(TAG_BYTES + bytes);
         }
         send(packet, vlan == 0 ? ETH_P_IP : ETH_P_8021Q, group, interfaceIndex);
     }

@@ -120,8 +120,12 @@ public final class DrivenPlane implements DataPlane {
 
     /** The leave time and the table of ports are those of a {@link MulticastPlane}. */
     public DrivenPlane(
-            SwitchDriver driver, @Nullable Duration statedLeaveTime, Supplier<Map<Long, String>> table, Loop loop, LongSupplier clockUs) {
-        uplink = new DrivenUplink(statedLeaveTime, loop, clockUs, this::sendChanges);
+            SwitchDriver driver,
+            @Nullable Duration statedLeaveTime,
+            Supplier<Map<Long, String>> table,
+            Loop loop,
+            LongSupplier clockUs) {
+        uplink = new DrivenUplink(statedLeaveTime, loop, clockUs, this::proceed);
         this.driver = driver;
         this.table = table;
         this.loop = loop;
@@ -184,15 +188,14 @@ public final class DrivenPlane implements DataPlane {
 
     @Override
     public boolean mayLackRecalled() {
-        return awaitsTable;
+        return awaitsTable || (!recalled.isEmpty() && !uplink.hasCaughtUp());
     }
 
     @Override
     public Executor confirmer() {
         return send -> {
             waiting.add(new Confirmation(changes, send));
-            confirmWhatIsDone();
-            sendChanges();
+            proceed();
         };
     }
 
@@ -304,7 +307,10 @@ public final class DrivenPlane implements DataPlane {
 
     /** After a failure, the next try waits for its second. */
     private void sendChanges() {
-        if (!underWay && !answering && error == null && (changes > doneChanges || nextTrial != null || uplink.hasRepeats())) {
+        if (!underWay
+                && !answering
+                && error == null
+                && (changes > doneChanges || nextTrial != null || uplink.hasRepeats())) {
             send();
         }
     }
@@ -472,8 +478,7 @@ public final class DrivenPlane implements DataPlane {
             present = result.ports();
             followPorts();
         }
-        confirmWhatIsDone();
-        sendChanges();
+        proceed();
     }
 
     /** An error may hold the time, and must not fill the log. */
@@ -502,9 +507,11 @@ public final class DrivenPlane implements DataPlane {
         refusedUs = clockUs.getAsLong();
     }
 
-    private void confirmWhatIsDone() {
-        while (!waiting.isEmpty() && waiting.element().changes <= doneChanges) {
+    /** Confirms what is done, and orders what is not. */
+    private void proceed() {
+        while (!waiting.isEmpty() && waiting.element().changes <= doneChanges && !uplink.lagsBehind()) {
             waiting.remove().send.run();
         }
+        sendChanges();
     }
 }

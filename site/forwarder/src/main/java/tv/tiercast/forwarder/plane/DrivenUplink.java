@@ -2,12 +2,14 @@ package tv.tiercast.forwarder.plane;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +32,11 @@ final class DrivenUplink {
     private final @Nullable Duration statedLeaveTime;
     private final Loop loop;
     private final LongSupplier clockUs;
-    private final Runnable onRepeatsDue;
+    private final Runnable onChange;
     private final Set<Flow> repeats = new LinkedHashSet<>();
     private final Map<Flow, Feed> wanted = new HashMap<>();
+    /** Those that wait for an overfull uplink to drain. */
+    private final Set<Flow> ofCut = new HashSet<>();
 
     private Supplier<Collection<Feed>> allTiers = List::of;
     private Collection<Feed> recalled = List.of();
@@ -41,6 +45,7 @@ final class DrivenUplink {
     private UpstreamHost host;
     private long namedUs;
     private boolean started;
+    private boolean hasCaughtUp;
     private boolean settling;
     /** Null until the switch has taken a table. */
     private @Nullable Map<Flow, Feed> taken;
@@ -50,11 +55,12 @@ final class DrivenUplink {
     private Loop.@Nullable Timer timer;
     private List<String> faults = List.of();
 
-    DrivenUplink(@Nullable Duration statedLeaveTime, Loop loop, LongSupplier clockUs, Runnable onRepeatsDue) {
+    /** @param onChange is run when there are repeats, or a cut has come to flow */
+    DrivenUplink(@Nullable Duration statedLeaveTime, Loop loop, LongSupplier clockUs, Runnable onChange) {
         this.statedLeaveTime = statedLeaveTime;
         this.loop = loop;
         this.clockUs = clockUs;
-        this.onRepeatsDue = onRepeatsDue;
+        this.onChange = onChange;
         host = new UpstreamHost(uplink, Duration.ZERO, clockUs.getAsLong());
         loop.every(UplinkMeter.EVERY_US, MICROSECONDS, this::look);
         loop.every(1, SECONDS, this::tend);
@@ -98,6 +104,16 @@ final class DrivenUplink {
         taken = feeds;
         ranks = highestRanks;
         follow();
+    }
+
+    /** Whether a cut that the switch has taken has yet to bring its groups. Other joins hold up no answer. */
+    boolean lagsBehind() {
+        return taken != null && (!started || !ofCut.isEmpty());
+    }
+
+    /** Whether it has ever drawn all of a table. */
+    boolean hasCaughtUp() {
+        return hasCaughtUp;
     }
 
     boolean hasRepeats() {
@@ -162,20 +178,32 @@ final class DrivenUplink {
         settling = true;
         uplink.join(host.settle(named == null ? Long.MAX_VALUE / 2 : roomKbps, nowUs));
         settling = false;
+        Set<Flow> waiting = host.memberships.waiting().collect(toSet());
+        ofCut.retainAll(waiting);
+        if (!waiting.isEmpty() && host.memberships.drawnKbps(nowUs) > roomKbps) {
+            ofCut.addAll(waiting);
+        }
+        hasCaughtUp |= ofCut.isEmpty();
         if (timer != null) {
             timer.cancel();
         }
         long nextUs = host.nextUs(nowUs);
-        timer = nextUs == Long.MAX_VALUE ? null : loop.schedule(nextUs - nowUs, MICROSECONDS, this::settle);
+        timer = nextUs == Long.MAX_VALUE ? null : loop.schedule(nextUs - nowUs, MICROSECONDS, this::poll);
+    }
+
+    private void poll() {
+        settle();
+        onChange.run();
     }
 
     private void look() {
         host.look(clockUs.getAsLong());
+        boolean wasStarted = started;
         if (!started) {
             follow();
         }
-        if (hasRepeats()) {
-            onRepeatsDue.run();
+        if (hasRepeats() || started != wasStarted) {
+            onChange.run();
         }
     }
 

@@ -170,7 +170,9 @@ final class LeaveTime {
 
     private void settleOn(long stayUs) {
         if (usualStayUs == UNKNOWN) {
-            LOG.info("The upstream switch {}", stayUs == 0 ? "has fast leave" : "keeps a left group for " + stayUs / 1_000 + " ms");
+            LOG.info(
+                    "The upstream switch {}",
+                    stayUs == 0 ? "has fast leave" : "keeps a left group for " + stayUs / 1_000 + " ms");
         }
         usualStayUs = stayUs;
         if (Math.abs(stayUs - savedStayUs) > PROMPT_US) {

@@ -17,7 +17,10 @@ public interface SwitchDriver {
      * @param ports those that the switch has, or null if the driver does not say
      * @param uplink null if the driver does not name one. It is the same object until the driver names another.
      */
-    record Result(@Nullable String error, @Nullable Set<String> ports, @Nullable NamedUplink uplink) {
+    record Result(
+            @Nullable String error,
+            @Nullable Set<String> ports,
+            @Nullable NamedUplink uplink) {
         public Result(@Nullable String error, @Nullable Set<String> ports) {
             this(error, ports, null);
         }

@@ -94,7 +94,8 @@ final class SwitchSeats {
     }
 
     Map<Flow, Integer> highestRanks() {
-        return seats.values().stream().collect(Collectors.toMap(seat -> seat.feed().flow(), Seat::rank, Math::min));
+        return seats.values().stream()
+                .collect(Collectors.toMap(seat -> seat.feed().flow(), Seat::rank, Math::min));
     }
 
     /** The whole layout's entries by priority, and within that group by group. */

@@ -201,7 +201,10 @@ final class UpstreamMemberships {
 
     /** What the joined flows cost, with those that have yet to drain. */
     long drawnKbps(long nowUs) {
-        return demands.values().stream().filter(demand -> demand.joined).mapToLong(demand -> demand.kbps).sum()
+        return demands.values().stream()
+                        .filter(demand -> demand.joined)
+                        .mapToLong(demand -> demand.kbps)
+                        .sum()
                 + draining.entrySet().stream()
                         .filter(each -> isStillArriving(each.getKey(), each.getValue(), nowUs))
                         .mapToLong(each -> each.getValue().kbps)
@@ -315,7 +318,8 @@ final class UpstreamMemberships {
 
     private boolean isStillArriving(Flow flow, Draining left, long nowUs) {
         long sinceUs = nowUs - left.leftUs;
-        long silenceUs = leaveTime.silenceUs(knownKbps(left.kbps), sinceUs <= leaveUs() + LeaveTime.JITTER_US ? left.pauseUs : 0);
+        long silenceUs = leaveTime.silenceUs(
+                knownKbps(left.kbps), sinceUs <= leaveUs() + LeaveTime.JITTER_US ? left.pauseUs : 0);
         return sinceUs < leaveTime.stayUs() + silenceUs
                 || leaveTime.stageOf(flow) != null
                 || (sinceUs <= leaveUs() + LONGEST_OVERSTAY_US

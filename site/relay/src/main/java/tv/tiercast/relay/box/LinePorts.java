@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import tv.tiercast.forwarder.plane.Uplink;
-import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.relay.play.StreamSink;
 
