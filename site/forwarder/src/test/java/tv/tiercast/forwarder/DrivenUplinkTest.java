@@ -122,7 +122,6 @@ class DrivenUplinkTest {
         watch();
         restart();
         cut();
-        rig.witness();
         run(5_000);
 
         assertThat(device.gets("p1")).containsExactly(2_500);
