@@ -55,7 +55,7 @@ def run(*command: str, lines: Iterable[str] = ()) -> str:
 
 def members(cell: Any) -> list[Any]:
     """The database writes a set of one as that one."""
-    return cell[1] if isinstance(cell, list) and cell[0] == "set" else [cell]
+    return list(cell[1]) if isinstance(cell, list) and cell[0] == "set" else [cell]
 
 
 def read_ports(bridge: str) -> dict[str, Port]:
