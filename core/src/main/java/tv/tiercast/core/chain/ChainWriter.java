@@ -7,7 +7,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.ledger.RecentRefusals;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.plan.FallbackPlanner;
@@ -19,7 +18,6 @@ import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -60,7 +58,6 @@ final class ChainWriter implements Tenure {
         this.installer = new TailInstaller(parts, appender, chain, room);
         this.owesRecord = parts.copy().staysDoubted();
         appender.onDelivered(opened.version());
-        appender.onAnswersWaiting();
     }
 
     @Override
@@ -86,6 +83,10 @@ final class ChainWriter implements Tenure {
         if (installer.outcome() != Outcome.GOES_ON) {
             return installer.outcome();
         }
+        Invariants.require(
+                chain.base().version() <= sentVersion()
+                        && sentVersion() <= chain.end().version(),
+                "what was sent to the forwarder lies between the base and the end");
         if (parts.calls().isSaved()) {
             appender.onSaved(chain.base().budget().getRevision());
         }
@@ -292,25 +293,13 @@ final class ChainWriter implements Tenure {
         return budget.equals(chain.end().budget()) ? null : budget;
     }
 
-    /** A request that an opening has withdrawn may be admitted after all, but not refused. */
-    private void keepWithdrawals(SiteRecord.Builder record) {
-        for (int i = 0; i < record.getRefusalsCount(); i++) {
-            Refusal refusal = record.getRefusals(i);
-            Refusal earlier = chain.end().refusals().of(refusal.getViewer(), refusal.getRequestKey());
-            if (earlier != null && RecentRefusals.isWithdrawal(earlier)) {
-                record.setRefusals(i, earlier);
-                planner.onRecordAltered();
-            }
-        }
-    }
-
     private void write(SiteRecord.Builder record, long parent) {
-        keepWithdrawals(record);
         ChainStep step = Steps.of(record.setSite(chain.base().site())
                 .setVersion(appender.nextVersion())
                 .setParent(parent)
                 .setWallMs(world.wallMs())
                 .build());
+        Invariants.require(parent >= sentVersion(), "no void drops what was sent to the forwarder");
         if (record.getEarly()) {
             installer.sendEarly(step.getRecord());
         }

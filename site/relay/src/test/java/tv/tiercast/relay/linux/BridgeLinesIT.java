@@ -21,7 +21,7 @@ import tv.tiercast.forwarder.linux.KernelSocket;
 import tv.tiercast.forwarder.linux.PacketFilter;
 import tv.tiercast.forwarder.linux.PacketRing;
 import tv.tiercast.forwarder.linux.PacketSocket;
-import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.protocol.ts.TsDatagrams;
 import tv.tiercast.protocol.ts.TsPackets;
@@ -147,7 +147,7 @@ class BridgeLinesIT {
         void rtpWithAWrongChecksumIsNotRead() throws Exception {
             BlockingQueue<Integer> numbers = new LinkedBlockingQueue<>();
             try (PacketRing ring = new PacketRing(lines.indexOf("line"))) {
-                ring.showTo(new MulticastSwitch.Tap() {
+                ring.showTo(new Uplink.Tap() {
                     @Override
                     public void onDatagram(
                             long address, int source, byte[] data, int length, boolean whole, long atUs) {
@@ -199,7 +199,7 @@ class BridgeLinesIT {
         }
 
         private void awaitVideo() throws Exception {
-            try (PacketSocket box = new PacketSocket(tv, PacketFilter.wholeDatagrams())) {
+            try (PacketSocket box = new PacketSocket(tv, PacketFilter.wholeDatagrams(0))) {
                 await(() -> {
                     send(Showings.MOST_PACKETS);
                     return box.receive(heard);
