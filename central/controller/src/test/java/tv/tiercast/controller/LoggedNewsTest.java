@@ -87,9 +87,7 @@ class LoggedNewsTest {
         replaceTheOwner();
 
         assertThat(agreed("site_cut_off")).isEmpty();
-        OpenBug.breaks(
-                "An owner that is replaced at once leaves no gap for the refusals since its last summary.",
-                () -> assertThat(agreed("refus")).containsExactly("refusals missed"));
+        assertThat(agreed("refus")).containsExactly("refusals missed");
     }
 
     @Test
@@ -102,6 +100,19 @@ class LoggedNewsTest {
         List<String> told = agreed("refus");
         OpenBug.breaks(
                 "Only the owner's refusals are taken.", () -> assertThat(told).isNotEmpty());
+    }
+
+    @Test
+    void aSiteWhoseRoomComesAndGoesHasOneAlarm() throws Exception {
+        cluster.declare(0, 0, TestCluster.declaration(1, 500));
+        agent.request(2, 7);
+        for (int turn = 2; turn < 9; turn++) {
+            cluster.run(3_000);
+            cluster.declare(0, 0, TestCluster.declaration(turn, turn % 2 == 0 ? 50_000 : 500));
+        }
+        cluster.run(65_000);
+
+        assertThat(agreed("site_refusing")).containsExactly("site_refusing began", "site_refusing ended");
     }
 
     private void replaceTheOwner() {
