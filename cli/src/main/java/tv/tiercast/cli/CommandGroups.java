@@ -47,6 +47,7 @@ import tv.tiercast.cli.operate.TicketCommand;
 import tv.tiercast.cli.operate.TimelineCommand;
 import tv.tiercast.cli.operate.WhatIfCommand;
 import tv.tiercast.cli.operate.WhyCommand;
+import tv.tiercast.cli.up.DownCommand;
 import tv.tiercast.cli.up.UpCommand;
 import tv.tiercast.cli.viewer.WatchCommand;
 
@@ -71,6 +72,7 @@ final class CommandGroups {
                             InitCommand.class,
                             ControllerCommand.class,
                             UpCommand.class,
+                            DownCommand.class,
                             AgentCommand.class,
                             ForwarderCommand.class,
                             RelayCommand.class,

@@ -9,6 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.Arrivals;
 import tv.tiercast.protocol.ts.PacketReader;
+import tv.tiercast.protocol.ts.TsPackets;
 
 /** Tells from the last few seconds of arrivals whether several channels keep losing packets together, and what gets through. */
 final class CongestionGauge {
@@ -128,8 +129,17 @@ final class CongestionGauge {
         long loadKbps = measured.stream().mapToLong(Tick::loadKbps).max().orElseThrow();
         // The bytes include other senders', and bare MPEG-TS undercounts heavy loss. So each figure can only be too
         // high.
-        long arrivedKbps = (newest().totalBytes() - before.totalBytes()) * 8_000 / elapsedUs;
+        long arrivedKbps =
+                Math.max(newest().totalBytes() - before.totalBytes(), leastBytes(measured)) * 8_000 / elapsedUs;
         return new Loss(window, share, whole.lost, loadKbps, Math.min(arrivedKbps, (long) (loadKbps * (1 - share))));
+    }
+
+    /** The switch's counters stand still while its rules are being mended. */
+    private static long leastBytes(List<Tick> span) {
+        return span.stream()
+                .flatMap(tick -> tick.arrivals.groups().stream())
+                .mapToLong(group -> (group.sent() - group.lost()) * TsPackets.BYTES)
+                .sum();
     }
 
     private Arrivals newest() {

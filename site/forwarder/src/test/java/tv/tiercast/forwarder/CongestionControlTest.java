@@ -28,6 +28,7 @@ class CongestionControlTest {
         long monitoredKbps = Long.MAX_VALUE;
         int drainTicks;
         boolean cutOff;
+        boolean countsBytes = true;
         long loadKbps;
         long totalBytes;
         long nowUs;
@@ -80,7 +81,7 @@ class CongestionControlTest {
                 counts.add(new Arrivals.Count(channel, 7L * sent, 7 * lost));
             }
             lossyTicks += counts.stream().anyMatch(count -> count.lost() > 0) ? 1 : 0;
-            return new Arrivals(totalBytes, nowUs, drainTicks * TICK_US, counts);
+            return new Arrivals(countsBytes ? totalBytes : 0, nowUs, drainTicks * TICK_US, counts);
         }
 
         private static List<Long> last(List<Long> all, int count) {
@@ -215,6 +216,15 @@ class CongestionControlTest {
         assertThat(site.run(3).limitKbps()).isBetween(site.needKbps * 55 / 100, site.needKbps * 70 / 100);
         site.linkShare = 10;
         assertThat(site.run(1).control.kbps()).isEmpty();
+    }
+
+    @Test
+    void countersThatStandStillAreNoEmptyLink() {
+        Site site = new Site(10, 1);
+        site.countsBytes = false;
+        site.linkShare = 0.5;
+
+        assertThat(site.run(2).loadOfLink()).isBetween(0.8, 1.0);
     }
 
     @Test

@@ -9,7 +9,6 @@ import tv.tiercast.history.row.HarmMinute;
 import tv.tiercast.history.row.SiteMinute;
 import tv.tiercast.history.store.HistoryTable;
 import tv.tiercast.protocol.ledger.Priority;
-import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.protocol.vitals.SiteDamage;
 
 class DamageFollowerTest {
@@ -21,7 +20,6 @@ class DamageFollowerTest {
         hear(1, 50_000); // from before the history began
         hear(1, 53_000);
         hear(1, 53_000);
-        follower.addNews(List.of(), minute);
         hear(1, 54_000);
         hear(2, 6_000);
 
@@ -36,6 +34,6 @@ class DamageFollowerTest {
     private void hear(long epoch, long premiumMs) {
         SiteDamage.Builder totals =
                 SiteDamage.newBuilder().setEpoch(epoch).addAllViewerMs(List.of(0L, premiumMs, 0L, 0L));
-        follower.addNews(List.of(NodeVitals.newBuilder().setDamage(totals).build()), minute);
+        follower.addNews(totals.build(), minute);
     }
 }
