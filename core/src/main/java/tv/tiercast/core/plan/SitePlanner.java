@@ -239,6 +239,9 @@ public final class SitePlanner {
             rationing.raiseChanged(new LongLinkedOpenHashSet(now.changed));
         }
         boolean idle = now.work.budget() == null && !draft.movesAnyone();
+        if (!idle && !now.work.requests().isEmpty() && now.links.lines().areMakingRoom()) {
+            rationing.raiseClaimants();
+        }
         return rationing.finish(idle ? rationing.admit(now.work.requests(), now.work.frugal()) : 0);
     }
 

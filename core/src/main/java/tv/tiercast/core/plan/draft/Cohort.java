@@ -20,6 +20,7 @@ final class Cohort extends Seat {
         this.key = key;
         this.viewers = 0;
         this.ceilingKbps = founder.ceilingKbps;
+        this.waitsForLine = founder.waitsForLine;
     }
 
     /**
@@ -34,6 +35,7 @@ final class Cohort extends Seat {
         key = key << 5 | optionCount(ladder, device, draft.ceilingAt(slot, link));
         key = key << 5 | LinkState.lossLevel(link);
         key = key << 1 | (LinkState.sharesGroup(link) ? 1 : 0);
+        key = key << 1 | (draft.waitsForLineAt(slot) ? 1 : 0);
         key = key << 8 | (device + 1);
         return key << 7 | (LinkState.showsGoal(link) ? 0 : silentClaim(draft, ladder, slot, device) << 1 | 1);
     }

@@ -244,7 +244,12 @@ public final class Draft {
         Seat seat = new Seat(viewer, ledger.channel(slot), lineup.rankAt(ledger, slot), deviceAt(slot), link, heldKbps);
         seat.slot = slot;
         seat.ceilingKbps = ceilingAt(slot, link);
+        seat.waitsForLine = waitsForLineAt(slot);
         return seat;
+    }
+
+    boolean waitsForLineAt(int slot) {
+        return links.lines().waits(ledger.viewer(slot));
     }
 
     /** A viewer that was forced up has no right to its tier until a report shows room for it. */
@@ -300,6 +305,7 @@ public final class Draft {
         seat.slot = present.slot;
         seat.kbps = present.kbps;
         seat.ceilingKbps = present.ceilingKbps;
+        seat.waitsForLine = present.waitsForLine;
         seat.entitledKbps = present.entitledKbps;
         return seat;
     }

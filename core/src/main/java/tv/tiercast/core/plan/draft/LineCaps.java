@@ -1,11 +1,16 @@
 package tv.tiercast.core.plan.draft;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.function.LongConsumer;
 import tv.tiercast.core.link.LinkState;
 
-/** What {@link LineLimits} have taken off viewers' link states. It ends with the first survey that has seen its record. */
+/**
+ * What {@link LineLimits} have taken off viewers' link states, and whose raises they have put off. Both end with the first survey
+ * that has seen their record.
+ */
 final class LineCaps {
     private enum Kind {
         GIVES_WAY,
@@ -33,6 +38,7 @@ final class LineCaps {
     private final Long2IntOpenHashMap askersKbps = new Long2IntOpenHashMap(0);
 
     private Long2ObjectOpenHashMap<Cap> caps = new Long2ObjectOpenHashMap<>(0);
+    private LongSet waiting = new LongOpenHashSet(0);
     private boolean anyNew;
     private long version;
 
@@ -41,8 +47,10 @@ final class LineCaps {
     }
 
     void onSurvey(long surveyedVersion) {
-        if (!caps.isEmpty() && surveyedVersion >= version) {
+        if (!(caps.isEmpty() && waiting.isEmpty()) && surveyedVersion >= version) {
             caps.keySet().forEach(onChange);
+            waiting.forEach(onChange);
+            waiting = new LongOpenHashSet(0);
             caps = new Long2ObjectOpenHashMap<>(0);
         }
     }
@@ -85,20 +93,44 @@ final class LineCaps {
         return seat.isMeasured() && put(seat, new Cap(seat.heldKbps, Kind.STAYS));
     }
 
-    /** In place of any cap that had it give way: it may keep its tier, and no more. */
-    void capAtHeld(Seat seat) {
-        Cap present = caps.get(seat.viewer);
-        if (!seat.asks && (present == null || present.kind == Kind.GIVES_WAY)) {
-            put(seat, new Cap(Math.max(1, seat.heldKbps), Kind.GIVES_WAY));
+    boolean waits(long viewer) {
+        return !waiting.isEmpty() && waiting.contains(viewer);
+    }
+
+    /**
+     * Keeps a seat from moving up, and returns whether that is news. Its ceiling stays as it is, since the line lacks room only for
+     * this record's moves, and a lower one would end its claim on the uplink.
+     */
+    boolean putOff(Seat seat) {
+        if (!waiting.add(seat.viewer)) {
+            return false;
         }
+        noteChange(seat);
+        return true;
+    }
+
+    /** In place of any cap that had it give way: it may keep its tier, and has no more for now. */
+    void keepInPlace(Seat seat) {
+        if (seat.asks || seat.isAbsent()) {
+            return;
+        }
+        Cap present = caps.get(seat.viewer);
+        if (present != null && present.kind == Kind.GIVES_WAY && present.kbps < seat.heldKbps) {
+            put(seat, new Cap(seat.heldKbps, Kind.GIVES_WAY));
+        }
+        putOff(seat);
     }
 
     private boolean put(Seat seat, Cap cap) {
         if (cap.equals(caps.put(seat.viewer, cap))) {
             return false;
         }
+        noteChange(seat);
+        return true;
+    }
+
+    private void noteChange(Seat seat) {
         anyNew = true;
         onChange.accept(seat.viewer);
-        return true;
     }
 }

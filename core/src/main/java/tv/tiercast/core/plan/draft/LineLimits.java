@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.draft;
 
+import tv.tiercast.protocol.ledger.Reason;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -62,6 +63,16 @@ public final class LineLimits {
     /** A viewer's link state, under its cap. */
     public int capped(long viewer, int link) {
         return caps.applyTo(viewer, link);
+    }
+
+    /** Whether a viewer's raise is put off until the next survey. */
+    boolean waits(long viewer) {
+        return caps.waits(viewer);
+    }
+
+    /** Whether screens give way, in the record being planned, to a raise that an earlier draft of it made. */
+    public boolean areMakingRoom() {
+        return makingRoom.size() > givenUp.size();
     }
 
     /** An asker's ceiling, less what its lines have no room for. If that is its goal's own group, it is marked to share a mate's. Other moves are held to them until a survey has seen the request. */
@@ -147,7 +158,7 @@ public final class LineLimits {
         for (LineLimit limit : makingRoom) {
             DraftedLine line = new DraftedLine(draft, limit);
             if (!line.raisesAnyone() && givenUp.add(limit)) {
-                line.seats.forEach(caps::capAtHeld);
+                line.seats.forEach(caps::keepInPlace);
                 any = true;
             }
         }
@@ -171,7 +182,7 @@ public final class LineLimits {
                 && line.tryFromLowestPriority(i -> {
                     Seat seat = line.seats.get(i);
                     boolean capped = i < line.limit.getDueKbpsCount()
-                            && isAsSurveyed(draft, seat)
+                            && hasItsDue(draft, seat)
                             && caps.capAtDue(seat, line.limit.getDueKbps(i));
                     if (capped && line.limit.getDueKbps(i) < seat.heldKbps) {
                         makingRoom.add(line.limit);
@@ -184,7 +195,7 @@ public final class LineLimits {
     private boolean putOff(DraftedLine line) {
         return line.tryFromLowestPriority(i -> {
             Seat seat = line.seats.get(i);
-            return seat.isRaised() ? caps.cap(seat, seat.heldKbps) : seat.stepsDownFreely() && keepTogether(line, seat);
+            return seat.isRaised() ? caps.putOff(seat) : seat.stepsDownFreely() && keepTogether(line, seat);
         });
     }
 
@@ -212,11 +223,13 @@ public final class LineLimits {
                 });
     }
 
-    private static boolean isAsSurveyed(Draft draft, Seat seat) {
+    /** Whether the due that the survey gave it still holds. It outlasts a move on the same channel, if the link state does. */
+    private static boolean hasItsDue(Draft draft, Seat seat) {
         return seat.request == null
                 && draft.links.oldestMs() != Long.MAX_VALUE
                 && !seat.isAbsent()
-                && draft.ledger.number(seat.slot) <= draft.links.surveyedVersion();
+                && (draft.ledger.number(seat.slot) <= draft.links.surveyedVersion()
+                        || (seat.isMeasured() && draft.ledger.reason(seat.slot) != Reason.REQUESTED));
     }
 
     private List<LineLimit> linesOf(long viewer) {

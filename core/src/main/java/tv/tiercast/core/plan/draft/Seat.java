@@ -60,6 +60,8 @@ public sealed class Seat permits Cohort {
     /** Its line carries the tier at its ceiling anyway, and has no room for a lower one besides. */
     boolean sharesGroup;
 
+    /** Its line has no room for a raise just now. Its goal and its claim stay as they are. */
+    boolean waitsForLine;
     /** See {@link BarredRises}. */
     int barredTiers;
 
@@ -77,6 +79,7 @@ public sealed class Seat permits Cohort {
     private @Nullable Preference preference;
     private @Nullable Preference riding;
     private int heldTier = Preference.PARKED;
+    private int putOffTiers;
 
     Seat(long viewer, int channel, int rank, int device, int link, int heldKbps) {
         this.viewer = viewer;
@@ -139,7 +142,7 @@ public sealed class Seat permits Cohort {
     }
 
     private Preference unbarred(Preference whole) {
-        return whole.reachedBy(~barredTiers | Integer.lowestOneBit(whole.options()));
+        return whole.reachedBy(~(barredTiers | putOffTiers) | Integer.lowestOneBit(whole.options()));
     }
 
     /** What the solver is told: the wish, less whatever has not been granted. */
@@ -207,6 +210,7 @@ public sealed class Seat permits Cohort {
         preference = cohort.preference;
         riding = cohort.riding;
         heldTier = cohort.heldTier;
+        putOffTiers = cohort.putOffTiers;
     }
 
     /** Works the preference out, at first and after the seat was parked or was granted something. */
@@ -216,6 +220,7 @@ public sealed class Seat permits Cohort {
             wish = cache.preference(ladder, device, ceilingKbps, resortKbps, LinkState.lossPpm(link), rank);
             wish = sharesGroup ? wish.drawnToHighest() : wish;
             heldTier = ladder.tierOf(heldKbps);
+            putOffTiers = waitsForLine ? ~ladder.upTo(heldKbps) : 0;
         }
         int entitled = entitledKbps == heldKbps ? heldTier : ladder.tierOf(entitledKbps);
         if (kbps == 0) {

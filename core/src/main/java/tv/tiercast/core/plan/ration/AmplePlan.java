@@ -81,7 +81,7 @@ public final class AmplePlan {
     private static void serve(Draft draft, Seat seat) {
         Ladder ladder = ladderIfWanting(draft, seat);
         if (ladder != null) {
-            draft.grant(seat, ladder, seat.wish().bestOf(seat.wish().options(), Preference.PARKED));
+            draft.grant(seat, ladder, seat.hope().bestOf(seat.hope().options(), Preference.PARKED));
         }
     }
 

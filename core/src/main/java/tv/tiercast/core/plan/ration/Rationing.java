@@ -138,6 +138,14 @@ public final class Rationing {
         }
     }
 
+    /**
+     * Makes again the raises for which a request was put off, in the draft where their lines have room for them. The mates that
+     * give way have moved, so this draft takes no request, which would otherwise have led to those raises.
+     */
+    public void raiseClaimants() {
+        raiseClaimants(Priorities.COUNT - 1, 0);
+    }
+
     /** Settles the renewals with which these requests begin, or else at most one request. Returns how many. */
     public int admit(List<SiteRequest> requests, boolean frugal) {
         LongSet askers = new LongOpenHashSet(0);
@@ -493,7 +501,7 @@ public final class Rationing {
             Predicate<Seat> eligible,
             WaitingClaims.Above above,
             long openableKbps) {
-        denied |= above.any();
+        denied |= above.any() && binds(); // a claim that waits for its line makes no shortage
         return new UplinkOffer(
                 site,
                 Levels.shortfall(rank),

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.function.ToIntFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -50,6 +51,11 @@ final class PortLines {
 
         boolean isLimitedByReports() {
             return members.size() > 1 && ratedKbps == 0;
+        }
+
+        /** Paced screens show no rate that a request could be held to. */
+        boolean hasGauge() {
+            return members.stream().anyMatch(member -> member.session.filter().reportsCapacity());
         }
 
         LineLimit describe(LineLimit.Builder limit) {
@@ -135,9 +141,9 @@ final class PortLines {
         List<LineLimit> limits = new ArrayList<>(0);
         for (Line line : linesOf(asker)) {
             line.enter(asker);
-            if (line.isLimitedByReports()) {
-                limits.add(line.describe(
-                        SharedLine.limitByReports(List.copyOf(screensOf(line).values()), asker.filter(), nowMs)));
+            if (line.isLimitedByReports() && line.hasGauge()) {
+                List<LineScreen> screens = List.copyOf(screensOf(line, PortLines::channelHeldOrAsked).values());
+                limits.add(line.describe(SharedLine.limitByReports(screens, asker.filter(), nowMs)));
             }
             if (line.ratedKbps > 0) {
                 limits.add(line.describe(LineLimit.newBuilder().setKbps(line.ratedKbps)));
@@ -186,16 +192,21 @@ final class PortLines {
     }
 
     private void divide(Line line, long nowMs, Consumer<LineLimit> limits) {
-        Map<Member, LineScreen> screens = screensOf(line);
+        Map<Member, LineScreen> screens = screensOf(line, Session::channel);
         SharedLine.divide(List.copyOf(screens.values()), line.ratedKbps, nowMs, limits);
         screens.forEach((member, screen) -> member.link = screen.state());
     }
 
-    private Map<Member, LineScreen> screensOf(Line line) {
+    /** A screen whose join is under way has no channel yet, but its reports show what the line carries. */
+    private static int channelHeldOrAsked(Session session) {
+        return session.isMember() ? session.channel() : session.requests.askedChannel();
+    }
+
+    private Map<Member, LineScreen> screensOf(Line line, ToIntFunction<Session> channelOf) {
         Map<Member, LineScreen> screens = new LinkedHashMap<>();
         for (Member member : line.members) {
             Session session = member.session;
-            LineScreen screen = screen(session, member.link);
+            LineScreen screen = screen(session, channelOf.applyAsInt(session), member.link);
             if (screen != null) {
                 if (session.mayHoldUndated()) {
                     screen.doubtReports();
@@ -209,9 +220,9 @@ final class PortLines {
         return screens;
     }
 
-    private @Nullable LineScreen screen(Session session, int link) {
+    private @Nullable LineScreen screen(Session session, int channel, int link) {
         Lineup lineup = ladders.lineup();
-        Ladder ladder = lineup == null ? null : lineup.ladder(session.channel());
+        Ladder ladder = lineup == null ? null : lineup.ladder(channel);
         return lineup == null || ladder == null
                 ? null
                 : new LineScreen(

@@ -58,6 +58,11 @@ final class RequestHistory {
         return (underWay != null && !underWay.isLeave()) || (waiting != null && !waiting.isLeave());
     }
 
+    /** That of the request which will be settled next; 0 if there is none, or it is a leave. */
+    int askedChannel() {
+        return underWay != null ? underWay.channel : waiting != null ? waiting.channel : 0;
+    }
+
     @Nullable
     PendingRequest unsettled(long id) {
         if (underWay != null && underWay.id == id) {
