@@ -131,10 +131,12 @@ public final class SitePlanner {
         wasFresh = fresh;
         boolean marked = holds.wasScarce() || (wasTight && changed != null);
 
+        holds.expect(ledger, work.requests());
+        BarredRises barred = new BarredRises(holds.visitedChannels(ledger));
         CohortRoster roster = rosterFor(lineup);
         roster.noteChanges(ledger, changed);
         LinkSource links = measurements.asSource(fresh, siteNowMs);
-        Occasion now = new Occasion(ledger, lineup, links, roster, work, changed, new OfferBar(), new BarredRises());
+        Occasion now = new Occasion(ledger, lineup, links, roster, work, changed, new OfferBar(), barred);
         Decision decision = decide(now, holds);
         while (decision == null) {
             survey = null;

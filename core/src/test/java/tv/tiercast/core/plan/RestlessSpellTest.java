@@ -19,7 +19,7 @@ class RestlessSpellTest {
     void aReviewThatLeavesAViewerToItsTimerAndThenStopsTheTimersIsRepeatedAtOnce() {
         zapAndReview(true);
         zapAndReview(true);
-        holds.notePassedOver(3, new int[] {1}, true);
+        holds.notePassedOver(rank -> new int[] {1}, true);
         assertThat(holds.mayRaise(1, 3)).isFalse();
         assertThat(holds.isReviewDue(site.ledger)).isFalse();
 

@@ -13,6 +13,21 @@ public final class BarredRises {
 
     private final LongSet exemptGroups = new LongOpenHashSet(0);
 
+    private final IntSet visited;
+
+    public BarredRises() {
+        this(IntSet.of());
+    }
+
+    /** In the {@code visited} channels, only a request moves anyone up. */
+    public BarredRises(IntSet visited) {
+        this.visited = visited;
+    }
+
+    public IntSet visited() {
+        return visited;
+    }
+
     /** Bars a rank and all below it from these tiers of a channel, and returns whether that is news. */
     public boolean bar(int channel, int firstRank, int tiers) {
         if ((tiers & ~tiers(channel, firstRank)) == 0) {
@@ -27,19 +42,24 @@ public final class BarredRises {
 
     /** Lifts the bars for the group that a seat held, and returns whether any kept the seat from an option. */
     public boolean exempt(Seat seat) {
-        return (seat.barredTiers & seat.wish().options()) != 0 && exemptGroups.add(heldGroup(seat));
+        if ((seat.barredTiers & seat.wish().options()) == 0) {
+            return false;
+        }
+        tiersByRank.computeIfAbsent(seat.channel, first -> new int[Priorities.COUNT]);
+        return exemptGroups.add(heldGroup(seat));
     }
 
     public boolean isExempt(Seat seat) {
         return exemptGroups.contains(heldGroup(seat));
     }
 
+    /** Those whose bars or exemptions are this record's own. */
     public IntSet channels() {
         return tiersByRank.keySet();
     }
 
     int tiers(Seat seat) {
-        int tiers = tiers(seat.channel, seat.rank);
+        int tiers = seat.request == null && visited.contains(seat.channel) ? -1 : tiers(seat.channel, seat.rank);
         return tiers == 0 || isExempt(seat) ? 0 : tiers;
     }
 

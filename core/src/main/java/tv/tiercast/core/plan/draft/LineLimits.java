@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan.draft;
 
-import tv.tiercast.protocol.ledger.Reason;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.solve.Preference;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.LineLimit;
 import tv.tiercast.protocol.site.SiteRequest;
 

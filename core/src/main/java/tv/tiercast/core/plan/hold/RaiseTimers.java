@@ -1,10 +1,11 @@
 package tv.tiercast.core.plan.hold;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
- * When each channel's passed-over viewers of one rank are due to be raised, at a site whose audience is restless. Room that
- * comes free there is mostly taken back within seconds, so it is given out only if it lasts.
+ * When each channel's passed-over viewers of one rank are due to be raised, at a site whose audience is restless, or that
+ * has {@link Surfers}. Room that comes free there is mostly taken back within seconds, so it is given out only if it lasts.
  */
 final class RaiseTimers {
     private static final long EARLY_HOLD_MS = 7_000;
@@ -19,6 +20,7 @@ final class RaiseTimers {
     private final long holdMs;
     private int[] channels = {};
     private long[] dueMs = {};
+    private BitSet hadTurn = new BitSet(0);
     private long nextDueMs = Long.MAX_VALUE;
 
     RaiseTimers(int rank) {
@@ -30,28 +32,39 @@ final class RaiseTimers {
      *
      * @param passedOver by rising number; the array is kept
      * @param fired those that were due have had their turn
+     * @param sinceMs from when those without a timer may have been passed over
      */
-    void run(int[] passedOver, boolean fired, long nowMs) {
+    void run(int[] passedOver, boolean fired, long sinceMs, long nowMs) {
         long[] runningMs = new long[passedOver.length];
+        BitSet retried = new BitSet(0);
         nextDueMs = Long.MAX_VALUE;
         for (int i = 0, before = 0; i < passedOver.length; i++) {
             while (before < channels.length && channels[before] < passedOver[i]) {
                 before++;
             }
             if (before == channels.length || channels[before] != passedOver[i]) {
-                runningMs[i] = nowMs + holdMs;
+                runningMs[i] = sinceMs + holdMs;
             } else {
-                runningMs[i] = fired && isDueAt(before, nowMs) ? nowMs + RETRY_MS : dueMs[before];
+                boolean turn = fired && isDueAt(before, nowMs);
+                runningMs[i] = turn ? nowMs + RETRY_MS : dueMs[before];
+                retried.set(i, turn || hadTurn.get(before));
             }
             nextDueMs = Math.min(nextDueMs, runningMs[i]);
         }
         channels = passedOver;
         dueMs = runningMs;
+        hadTurn = retried;
     }
 
     boolean isDue(int channel, long nowMs) {
         int index = Arrays.binarySearch(channels, channel);
         return index >= 0 && isDueAt(index, nowMs);
+    }
+
+    /** Whether a turn has left the channel's viewers passed over, and the next has come. */
+    boolean isOverdue(int channel, long nowMs) {
+        int index = Arrays.binarySearch(channels, channel);
+        return index >= 0 && hadTurn.get(index) && dueMs[index] <= nowMs;
     }
 
     private boolean isDueAt(int index, long nowMs) {

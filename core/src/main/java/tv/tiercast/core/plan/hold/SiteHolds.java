@@ -1,8 +1,12 @@
 package tv.tiercast.core.plan.hold;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collection;
+import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
@@ -10,6 +14,7 @@ import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Reservation;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.UnheardCut;
 
 /**
@@ -32,6 +37,7 @@ public final class SiteHolds {
             IntStream.range(0, Priorities.COUNT).mapToObj(RaiseTimers::new).toArray(RaiseTimers[]::new);
 
     private final double[] prices = new double[Priorities.COUNT];
+    private final Surfers surfers = new Surfers();
     private UplinkDamper damper;
     private long nowMs;
     private boolean fresh;
@@ -39,6 +45,13 @@ public final class SiteHolds {
     private boolean wave;
     private boolean restless;
     private boolean hasReviewed;
+    /** A review has left the surfers' room unspent, so the next must not wait for its period. */
+    private boolean owesReview;
+    /** The timers ran through the last record. If not, waits count from the last review that left nobody out. */
+    private boolean wereTimed;
+
+    private long offeredToAllMs;
+
     /** In this record, a claimant that has missed its turn is measured again. */
     private boolean claimantIsBack;
 
@@ -61,6 +74,7 @@ public final class SiteHolds {
     public void reload(Ledger ledger) {
         restoreDamper(ledger.holds().saved(), ledger.budgetKbps());
         restless = false;
+        surfers.release();
         scarce |= ledger.rationed() > 0;
     }
 
@@ -93,6 +107,10 @@ public final class SiteHolds {
 
         fresh = nowFresh;
         claimantIsBack = false;
+        if (owesReview && !keepsRoomForSurfers()) {
+            owesReview = false;
+            reviews.hurry();
+        }
         scarce |= ledger.holds().nextLapseMs(nowMs) != Long.MAX_VALUE;
         if (damper.observe(budgetKbps, ledger.loadKbps(), scarce, nowMs)) {
             wave = true;
@@ -177,31 +195,66 @@ public final class SiteHolds {
         return restless && scarce;
     }
 
-    /** Whether a channel's viewers of a rank may be raised in this record, if there is room. */
-    public boolean mayRaise(int channel, int rank) {
-        return !isRestless() || wave || timers[rank].isDue(channel, nowMs);
+    /** Whether the room that surfers' visits have taken is kept for their next. A restless site keeps it anyway. */
+    public boolean keepsRoomForSurfers() {
+        return scarce && !restless && nowMs < surfers.keptUntilMs();
     }
 
-    /** Whether someone at a restless site has been passed over for as long as it may be, or has missed a wave unmeasured. */
+    /** Whether room is given out only once it has lasted. */
+    public boolean timesRaises() {
+        return isRestless() || keepsRoomForSurfers();
+    }
+
+    /** Takes the requests that wait while the budget binds. */
+    public void expect(Ledger ledger, List<SiteRequest> requests) {
+        if (!requests.isEmpty() && scarce && !restless && ledger.parked() == 0) {
+            surfers.expect(requests.get(0), nowMs);
+        }
+    }
+
+    /** The channels in which nobody moves up unasked, since a surfer's group there will soon close. */
+    public IntSet visitedChannels(Ledger ledger) {
+        return keepsRoomForSurfers() && !wave && ledger.parked() == 0
+                ? surfers.visitedChannels(
+                        channel -> Stream.of(timers).noneMatch(rank -> rank.isOverdue(channel, nowMs)), nowMs)
+                : IntSet.of();
+    }
+
+    /** How often surfers have lately moved a channel's viewers; 0 unless their room is kept. */
+    public int timesShaken(int channel) {
+        return keepsRoomForSurfers() ? surfers.timesShaken(channel, nowMs) : 0;
+    }
+
+    /** Whether a channel's viewers of a rank may be raised in this record, if there is room. */
+    public boolean mayRaise(int channel, int rank) {
+        return !timesRaises() || wave || timers[rank].isDue(channel, nowMs);
+    }
+
+    /** Whether someone with a timer has been passed over for as long as it may be, or has missed a wave unmeasured. */
     public boolean isRaiseDue() {
         return fresh && (claimantIsBack || nowMs >= nextRaiseMs());
     }
 
     private long nextRaiseMs() {
         long dueMs = Long.MAX_VALUE;
-        for (int rank = 0; rank < timers.length && isRestless(); rank++) {
+        for (int rank = 0; rank < timers.length && timesRaises(); rank++) {
             dueMs = Math.min(dueMs, timers[rank].nextDueMs());
         }
         return dueMs;
     }
 
     /**
-     * Takes the channels in which a rank is passed over after a record at a restless site, by rising number.
+     * Takes the channels in which each rank is passed over after a record, by rising number, if raises are timed.
      *
      * @param offered whether the record offered uplink to those that were due
      */
-    public void notePassedOver(int rank, int[] channels, boolean offered) {
-        timers[rank].run(channels, offered, nowMs);
+    public void notePassedOver(IntFunction<int[]> channelsOfRank, boolean offered) {
+        if (timesRaises()) {
+            for (int rank = 0; rank < timers.length; rank++) {
+                timers[rank].run(channelsOfRank.apply(rank), offered, wereTimed ? nowMs : offeredToAllMs, nowMs);
+            }
+        }
+        wereTimed = timesRaises();
     }
 
     /** Whether the review that is due is a wave of recovery. */
@@ -213,6 +266,8 @@ public final class SiteHolds {
     public void reviewed(Draft draft, boolean denied, boolean binds, boolean wasteLeft) {
         Ledger ledger = draft.ledger;
         boolean wasRestless = isRestless();
+        owesReview = keepsRoomForSurfers();
+        offeredToAllMs = timesRaises() ? offeredToAllMs : nowMs;
         restless = denied && binds && reviews.isRestless(ledger);
         reviews.reviewed(ledger.planVersion(), wasteLeft, nowMs);
         if (wasRestless && denied && !restless) {
@@ -235,6 +290,7 @@ public final class SiteHolds {
         followClock(ledger);
         long raiseMs = fresh ? Math.min(reviews.dueMs(ledger.planVersion()), nextRaiseMs()) : Long.MAX_VALUE;
         long dueMs = Math.min(damper.nextWaveMs(), raiseMs);
+        dueMs = owesReview ? Math.min(dueMs, Math.max(nowMs, surfers.keptUntilMs())) : dueMs;
         return offsetMs == null ? 0 : dueMs == Long.MAX_VALUE ? dueMs : dueMs - offsetMs;
     }
 
@@ -281,6 +337,9 @@ public final class SiteHolds {
     public void save(Draft draft, SiteRecord.Builder record) {
         Ledger ledger = draft.ledger;
         silent.save(draft, record, scarce);
+        if (scarce && !restless) {
+            surfers.follow(ledger, record, nowMs);
+        }
         boolean routine = !scarce && !record.hasBudget() && isTiedIn(ledger) && ledger.rationed() == 0;
         if (routine && record.getRefusalsCount() == 0) {
             return;

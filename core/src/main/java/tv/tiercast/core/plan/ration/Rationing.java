@@ -48,11 +48,15 @@ public final class Rationing {
     private boolean offered;
     private boolean cut;
     private boolean asked;
+    /** Surfers keep no room at the price of a refusal. */
+    private boolean blocksRequest;
+
     private int favouredRank = Priorities.COUNT;
 
     /** Brings the survey up to date. It is either empty, or the one that the ledger's last record left. */
     public Rationing(Draft draft, SiteSurvey survey, SiteHolds holds, OfferBar bar) {
         boolean whole = survey.channels.isEmpty();
+        survey.follow(draft.barred.visited(), holds::timesShaken);
         int[] channels = whole ? draft.ledger.groups().channels() : survey.outdated.toIntArray();
         this.site = new SurveyedDraft(draft, survey, channels.length);
         this.draft = draft;
@@ -111,16 +115,26 @@ public final class Rationing {
         rideOpenGroups(site.survey.channels);
         int fitsBefore = fits;
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
-            List<ChannelSurvey> wanting = wanting(site.survey.channels, rank);
+            List<ChannelSurvey> wanting = unshakenIfAny(wanting(site.survey.channels, rank));
             if (!wanting.isEmpty()) {
                 holds.setPrice(rank, raise(rank, wanting, false));
                 raiseThoseOwedBeforeAFirstHold(rank);
-            } else if (!holds.isRestless() && !bar.bars(rank)) {
+            } else if (!holds.timesRaises() && !bar.bars(rank)) {
                 holds.setPrice(rank, 0);
             }
         }
         raisePassedOver(fitsBefore);
         spendAllButMargin();
+    }
+
+    /** Surfers' room that must be given out will be taken back, so it goes first to those who have not just given way. */
+    private List<ChannelSurvey> unshakenIfAny(List<ChannelSurvey> channels) {
+        List<ChannelSurvey> unshaken = !holds.keepsRoomForSurfers()
+                ? List.of()
+                : channels.stream()
+                        .filter(channel -> holds.timesShaken(channel.ladder.number()) == 0)
+                        .toList();
+        return unshaken.isEmpty() ? channels : unshaken;
     }
 
     /** Offers what is free to these viewers alone, whose links have changed. */
@@ -254,9 +268,10 @@ public final class Rationing {
         if (denied) {
             holds.noteShortage();
         }
-        for (int rank = 0; rank < Priorities.COUNT && holds.isRestless(); rank++) {
-            holds.notePassedOver(rank, claims.passedOverNumbers(rank, budgetKbps), offered);
-        }
+        // A visit that fills the site to its last 1% shows that the room is still the surfers'.
+        long roomKbps =
+                holds.isRestless() || leavesMoreThanMargin(budgetKbps) ? budgetKbps : budgetKbps - budgetKbps / 100;
+        holds.notePassedOver(rank -> claims.passedOverNumbers(rank, roomKbps), offered);
         site.survey.outdated.clear();
         // What a viewer is given becomes what it holds, which may change its preference.
         draft.forEachRearrangedChannel(site.survey.outdated::add);
@@ -301,6 +316,7 @@ public final class Rationing {
      * timers still run.
      */
     private void raiseClaimants(int rank, long sparedKbps) {
+        blocksRequest = holds.keepsRoomForSurfers();
         for (int higher = 0; higher < rank && !isHeld(higher); higher++) {
             raisePassedOverWithin(higher, budgetKbps - sparedKbps);
         }
@@ -355,7 +371,7 @@ public final class Rationing {
         for (ChannelSurvey earlier : channels) {
             ChannelSurvey channel = earlier.replaced ? site.surveyOf(earlier.ladder.number()) : earlier;
             if (!channel.content && (claims.of(channel).wantingRanks >> rank & 1) != 0) {
-                if (holds.mayRaise(channel.ladder.number(), rank) && !bar.bars(rank)) {
+                if ((blocksRequest || holds.mayRaise(channel.ladder.number(), rank)) && !bar.bars(rank)) {
                     wanting.add(channel);
                 } else {
                     denied = true;
@@ -462,7 +478,8 @@ public final class Rationing {
         long reservedKbps = claims.reservedKbps(rank, asker);
         long floorRoomKbps = budgetKbps - site.survey.keptKbps(Levels.LAST_PARKING) - reservedKbps;
         grant(rank, offer, reservedKbps == 0 ? Long.MAX_VALUE : Math.max(0, floorRoomKbps));
-        if (!holds.isRestless()) {
+        // Whoever has just changed channel may soon change again, so others follow it only at the next review.
+        if (!holds.isRestless() && !draft.ledger.contains(asker)) {
             rideOpenGroups(channels);
         }
     }

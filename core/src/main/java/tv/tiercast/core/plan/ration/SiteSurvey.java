@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.ration;
 
+import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -8,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
@@ -36,6 +38,8 @@ public final class SiteSurvey {
     /** A live site does not search longer than this for better than the greedy plan: about 0.1 ms. */
     private static final long MAX_SEARCH_STEPS = 4000;
 
+    private static final double[] WEIGHTS = {1, 16, 1_000};
+
     /** Channels whose viewers have changed since they were surveyed. */
     final IntSet outdated = new IntLinkedOpenHashSet(0);
 
@@ -50,6 +54,10 @@ public final class SiteSurvey {
     private int summedLevels;
 
     private int unserved;
+    /** The channels that were surveyed with their rises barred. */
+    private IntSet visited = IntSet.of();
+
+    private IntUnaryOperator timesShaken = channel -> 0;
     private @Nullable ClaimIndex claims;
 
     /** What the site pays in advance. It is part of every total, and of no channel's cost. */
@@ -66,6 +74,15 @@ public final class SiteSurvey {
         if (slot != Ledger.NONE) {
             outdated.add(ledger.channel(slot));
         }
+    }
+
+    /** Takes what surfers have done, before each draft. */
+    void follow(IntSet nowVisited, IntUnaryOperator nowShaken) {
+        if (!visited.equals(nowVisited)) {
+            outdated.addAll(Sets.symmetricDifference(visited, nowVisited));
+        }
+        visited = nowVisited;
+        timesShaken = nowShaken;
     }
 
     /** The least uplink that gives up nothing in the levels through this one. */
@@ -126,7 +143,14 @@ public final class SiteSurvey {
         return level;
     }
 
-    private static boolean fit(
+    /** A fit takes from a shaken channel last, so that surfers move many viewers once and none often. */
+    private double weightOf(ChannelSurvey channel) {
+        int number = channel.ladder.number();
+        return WEIGHTS[
+                Math.min(WEIGHTS.length - 1, timesShaken.applyAsInt(number) + (visited.contains(number) ? 2 : 0))];
+    }
+
+    private boolean fit(
             ChannelSurvey[] channels, long budgetKbps, int fullLevel, Fit fit, ObjIntConsumer<ChannelSurvey> carry) {
         Menu[] menus = new Menu[channels.length];
         MenuPosition[] positions = new MenuPosition[channels.length];
@@ -137,7 +161,8 @@ public final class SiteSurvey {
         Knapsack knapsack = Knapsack.of(menus);
         int[] items = fit == Fit.AFRESH
                 ? knapsack.solve(budgetKbps, budgetKbps / 100, MAX_SEARCH_STEPS)
-                : knapsack.refill(positions, budgetKbps, fullLevel, fit != Fit.BEFORE_RESUMING);
+                : knapsack.weighted(c -> weightOf(channels[c]))
+                        .refill(positions, budgetKbps, fullLevel, fit != Fit.BEFORE_RESUMING);
 
         record Waste(ChannelSurvey channel, int tiers, int kbps) {}
         List<Waste> wastes = new ArrayList<>();

@@ -1,6 +1,7 @@
 package tv.tiercast.core.plan.solve;
 
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * Chooses one item from each channel's menu within a budget, one level at a time.
@@ -19,6 +20,8 @@ public final class Knapsack {
     private int shortLevel = Levels.COUNT;
     private double price;
 
+    private IntToDoubleFunction weights = channel -> 1;
+
     /** {@code limits} gives the last item that may be chosen from each menu. */
     public Knapsack(Menu[] menus, int[] limits) {
         this.menus = menus;
@@ -26,6 +29,12 @@ public final class Knapsack {
         this.steps = new int[menus.length];
         this.wanted = new int[menus.length];
         this.queue = new LongHeapPriorityQueue(menus.length);
+    }
+
+    /** Has each menu's gains count so many times, within their level. Results stay maximal. */
+    public Knapsack weighted(IntToDoubleFunction byIndex) {
+        weights = byIndex;
+        return this;
     }
 
     /** The greedy choice. */
@@ -175,7 +184,7 @@ public final class Knapsack {
             steps[c] = step;
             // Equal steps are common, as most channels have one viewer. What they do for the next level decides.
             double nextSlope = level == Levels.LAST ? 0 : slope(menu, level + 1, item, step);
-            queue.enqueue(steepestFirst(steepest, nextSlope) | c);
+            queue.enqueue(steepestFirst(steepest * weights.applyAsDouble(c), nextSlope) | c);
         }
     }
 

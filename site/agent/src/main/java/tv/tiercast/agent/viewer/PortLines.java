@@ -1,6 +1,5 @@
 package tv.tiercast.agent.viewer;
 
-import java.util.function.ToIntFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.Ladder;
@@ -142,7 +142,8 @@ final class PortLines {
         for (Line line : linesOf(asker)) {
             line.enter(asker);
             if (line.isLimitedByReports() && line.hasGauge()) {
-                List<LineScreen> screens = List.copyOf(screensOf(line, PortLines::channelHeldOrAsked).values());
+                List<LineScreen> screens = List.copyOf(
+                        screensOf(line, PortLines::channelHeldOrAsked).values());
                 limits.add(line.describe(SharedLine.limitByReports(screens, asker.filter(), nowMs)));
             }
             if (line.ratedKbps > 0) {
