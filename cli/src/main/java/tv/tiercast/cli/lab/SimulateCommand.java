@@ -45,8 +45,8 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(
             names = "--mix",
             paramLabel = "MIX",
-            description = "The kind of plot: default, tight, restore, long, fallback, lines, unheard, stalls, slow,"
-                    + " steady, codecs, renewals, packages, planned, tiers or channels.")
+            description = "The kind of plot: default, tight, restore, long, fallback, lines, homes, unheard, stalls,"
+                    + " slow, steady, codecs, renewals, packages, planned, tiers or channels.")
     private Mix mix = Mix.DEFAULT;
 
     @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")

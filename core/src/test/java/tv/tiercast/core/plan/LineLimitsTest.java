@@ -93,6 +93,43 @@ class LineLimitsTest {
         assertThat(tight.kbps(2)).isEqualTo(400);
     }
 
+    /** Without dues, nobody gives way, so the raise is put off. A survey may bring them at any moment. */
+    @Test
+    void aScreenWhoseRaiseIsPutOffKeepsItsRoomFromLowerPriorities() {
+        TestSite full = new TestSite(twoLikeChannels(), 100_000);
+        full.join(2, 1, PREMIUM, 400);
+        full.join(3, 2, BASIC, 400);
+        full.join(4, 2, BASIC, 400);
+        full.lines.add(LineLimit.newBuilder().setKbps(800).addViewer(2).addViewer(3).build());
+        full.budget(5_000);
+        full.report(2, LinkState.of(4_500, 0));
+        full.report(4, LinkState.of(2_500, 0));
+
+        full.run(20_000);
+
+        assertThat(List.of(full.kbps(2), full.kbps(4))).containsExactly(400, 400);
+    }
+
+    /** The request needs room that the premium screen claims, which therefore gets its turn first. */
+    @Test
+    void aRaiseForWhichARequestWaitsTakesItsShareBackToo() {
+        int[] ladder = {400, 1_500, 4_500};
+        TestSite tight = new TestSite(SmallLineups.lineup(4, ladder, ladder, new int[] {400, 20_000}, ladder), 10_000);
+        tight.join(1, 2, CRITICAL, 4_500);
+        tight.join(2, 1, PREMIUM, 400);
+        tight.join(3, 2, BASIC, 4_500);
+        tight.join(5, 3, BASIC, 20_000);
+        tight.lines.addAll(site.lines);
+        tight.run(20_000);
+        tight.report(5, LinkState.of(20_000, 0));
+        tight.run(500); // a review, so that the next is not due
+        tight.report(2, LinkState.of(4_500, 0));
+
+        tight.join(4, 4, BASIC, 400);
+
+        assertThat(List.of(tight.kbps(2), tight.kbps(3))).containsExactly(4_500, 400);
+    }
+
     @Test
     void aLimitThatNamesStrangersAndNoDuesStillHolds() {
         site.lines.set(

@@ -184,6 +184,39 @@ class CrowdedLineTest {
     }
 
     @Test
+    void aJoinWithoutReportsGetsWhatAJoinOnItsWayLeaves() {
+        Player first = new Player(rig, onThePort(1));
+        first.bandwidthKbps = JOIN_KBPS + 1_500;
+        Player second = new Player(rig, onThePort(2));
+        second.reporting = false;
+        List.of(first, second).forEach(screen -> screen.tune(0));
+        rig.run(3_000);
+        rig.controllers.commitMs = 300;
+
+        first.ask(1);
+        rig.run(20);
+        second.tune(2);
+        rig.run(100);
+
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
+        assertThat(rig.ratesHeld.get(2L)).isNotEmpty().allMatch(kbps -> kbps <= 1_500);
+    }
+
+    /** Without a mate's request, nothing would keep it from that trial. */
+    @Test
+    void aPacedScreensRequestPutsOffNoTrialOfItsMate() {
+        List<Player> screens = List.of(watching(1, Priority.CRITICAL, 50_000), watching(2, Priority.BASIC, 50_000));
+        receive(screens, 0);
+        rig.run(8_000);
+        rig.controllers.commitMs = 700;
+        screens.get(1).ask(7);
+        rig.run(20);
+
+        rig.controllers.raiseGoals();
+        rig.await("the trial to be stored", 1_200, () -> rig.controllers.kbpsOf(1) > JOIN_KBPS);
+    }
+
+    @Test
     void aRateOnThePortLeavesAJoinHeldToWhatItsHomeReports() {
         rig.controllers.ratePorts("pon*", 50_000);
         watching(1, Priority.CRITICAL, JOIN_KBPS + 1_500);

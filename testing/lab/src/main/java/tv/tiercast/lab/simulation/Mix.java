@@ -14,6 +14,8 @@ public enum Mix {
     FALLBACK,
     /** Three screens share each line, which is often too narrow for them. */
     LINES,
+    /** Such homes change channel at sites so short that the high priorities wait. Nothing fails. */
+    HOMES,
     /** A site is cut off just after it falls back, and a deeper cut begins and ends before it returns. */
     UNHEARD,
     /** Budgets are ample, and what agents and controllers send each other stalls again and again. */

@@ -46,7 +46,7 @@ public final class Plotter {
     }
 
     public static Plot draw(long seed, Mix mix) {
-        return new Plotter(seed, mix).plot(seed);
+        return mix == Mix.HOMES ? HomesPlot.draw(seed) : new Plotter(seed, mix).plot(seed);
     }
 
     private Plot plot(long seed) {

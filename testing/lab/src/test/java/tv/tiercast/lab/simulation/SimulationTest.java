@@ -42,7 +42,8 @@ class SimulationTest {
         "PLANNED, 10",
         "TIERS, 10",
         "CHANNELS, 12",
-        "LINES, 10"
+        "LINES, 10",
+ "HOMES, 3"
     })
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
         Campaign campaign = Campaign.run(mix, 1, seeds, 2, (outcome, done) -> {});
