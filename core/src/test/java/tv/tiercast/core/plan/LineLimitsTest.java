@@ -100,7 +100,8 @@ class LineLimitsTest {
         full.join(2, 1, PREMIUM, 400);
         full.join(3, 2, BASIC, 400);
         full.join(4, 2, BASIC, 400);
-        full.lines.add(LineLimit.newBuilder().setKbps(800).addViewer(2).addViewer(3).build());
+        full.lines.add(
+                LineLimit.newBuilder().setKbps(800).addViewer(2).addViewer(3).build());
         full.budget(5_000);
         full.report(2, LinkState.of(4_500, 0));
         full.report(4, LinkState.of(2_500, 0));

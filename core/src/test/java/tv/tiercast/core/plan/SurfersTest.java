@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.core.Seeds;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.core.Seeds;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
@@ -65,7 +65,9 @@ class SurfersTest {
         TestSite site = crowd.site((int) seed, 80 + crowd.random.nextInt(200));
         JudgedSite judged = new JudgedSite(site, new PriorityOracle(), null);
         judged.cut(site.needKbps() * (2 + crowd.random.nextInt(7)) / 10);
-        long[] surfers = crowd.random.longs(1 + crowd.random.nextInt(8), 1, site.ledger.size() + 1).toArray();
+        long[] surfers = crowd.random
+                .longs(1 + crowd.random.nextInt(8), 1, site.ledger.size() + 1)
+                .toArray();
         for (int tick = 0; tick < 80; tick++) {
             judged.pass(crowd.random.nextInt(20) == 0 ? crowd.random.nextInt(8_000) : 500);
             for (long surfer : surfers) {

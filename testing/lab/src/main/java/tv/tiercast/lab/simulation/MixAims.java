@@ -27,7 +27,7 @@ final class MixAims {
                     case UNHEARD -> Set.of(Check.ENDED_CUT);
                     case LINES -> Set.of(Check.RAISE_ON_A_LINE, Check.LOAD_OF_A_PORT);
                     case HOMES -> Set.of(Check.RAISE_ON_A_LINE, Check.ROOM_OF_THE_WAITING, Check.WAIT);
- case STALLS, SLOW -> Set.of(Check.LOWERING, Check.WAIT, Check.DELIVERED_MOVE);
+                    case STALLS, SLOW -> Set.of(Check.LOWERING, Check.WAIT, Check.DELIVERED_MOVE);
                     case TIERS -> Set.of(Check.UNAVAILABLE_TIER, Check.ENCODERS, Check.CHARGED_LOAD);
                     case CHANNELS -> Set.of(Check.FAVOURED_CHANNELS, Check.OWED_RESERVE, Check.PARKING_WITHOUT_A_CUT);
                     case PACKAGES -> Set.of(Check.ENTITLEMENT, Check.STOP);

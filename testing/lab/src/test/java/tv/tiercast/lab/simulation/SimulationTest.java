@@ -43,7 +43,7 @@ class SimulationTest {
         "TIERS, 10",
         "CHANNELS, 12",
         "LINES, 10",
- "HOMES, 3"
+        "HOMES, 3"
     })
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
         Campaign campaign = Campaign.run(mix, 1, seeds, 2, (outcome, done) -> {});
