@@ -195,6 +195,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [invented-marks-revoke-restored-tokens](invented-marks-revoke-restored-tokens.md): One site could have a restored cluster revoke its tokens.
 - [jitter-never-raises](jitter-never-raises.md): Readings that wobbled kept a recovered site low, and later rises put off earlier ones.
 - [join-after-a-pause-ignores-report](join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
+- [join-beside-a-join-overfills-a-line](join-beside-a-join-overfills-a-line.md): A join beside a mate's join overfilled their line.
 - [join-beside-a-raise-overfills-a-line](join-beside-a-raise-overfills-a-line.md): A join and a neighbour's raise together overfilled their line.
 - [join-commits-an-invalid-network](join-commits-an-invalid-network.md): A join commits a network that no operator could apply.
 - [join-rides-a-raise-that-is-not-made](join-rides-a-raise-that-is-not-made.md): A join rode a mate's raise that was never made.
@@ -354,6 +355,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [priority-change-ends-loss-hold](priority-change-ends-loss-hold.md): A change of priority ended the hold-down for loss.
 - [priority-flood-empties-audit](priority-flood-empties-audit.md): One token could push all other priority changes out of the audit trail.
 - [proxy-keeps-aborted-waits](proxy-keeps-aborted-waits.md): The proxy kept a wait open that its player had given up.
+- [put-off-raise-loses-its-claim](put-off-raise-loses-its-claim.md): A screen whose raise was put off lost its claim.
 - [python-example-dies-offline](python-example-dies-offline.md): The Python example died when its box had no address.
 - [python-example-looks-up-too-late](python-example-looks-up-too-late.md): The Python example looked a silent agent up only every 20 s.
 - [python-example-misses-takeover-on-ipv6](python-example-misses-takeover-on-ipv6.md): Over IPv6, the Python example does not follow a takeover.
