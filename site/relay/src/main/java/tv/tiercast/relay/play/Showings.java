@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
@@ -76,6 +77,16 @@ public final class Showings {
             }
         }
         return dark;
+    }
+
+    /** The viewers that get the slate for such a tier. */
+    public List<Long> obstructed() {
+        long nowMs = loop.nowMs();
+        return all.stream()
+                .filter(each -> each.obstacle(nowMs).isPresent())
+                .flatMap(each -> Stream.ofNullable(each.viewer()))
+                .map(ProxyViewer::number)
+                .toList();
     }
 
     /** Whether it has had fewer than half of its ticks since the last call, which was this long ago. */
