@@ -12,6 +12,7 @@ import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ports.SitePorts;
 import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.protocol.vitals.ViewerDamage;
 
 /** What a {@link QueryHandler} may read of one site. */
 public interface SiteView {
@@ -90,6 +91,11 @@ public interface SiteView {
 
     /** They count only while {@code isFresh(ledger().owner().getClockId(), siteNowMs())}. */
     Measurements measurements();
+
+    /** As its owner last answered a query. */
+    default List<ViewerDamage> damaged() {
+        return List.of();
+    }
 
     /** This replica's estimate of the agent's clock. */
     long siteNowMs();

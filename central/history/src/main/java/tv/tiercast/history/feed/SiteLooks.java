@@ -51,6 +51,7 @@ final class SiteLooks {
                 }
             }
         }
+        site.vitals().stream().findFirst().ifPresent(owner -> look.setDamage(owner.getDamage()));
         return look.build();
     }
 }

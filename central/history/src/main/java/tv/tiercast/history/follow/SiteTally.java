@@ -32,6 +32,7 @@ final class SiteTally {
     /** By viewer, when it got in. */
     private final Map<Long, Long> endedWaitsMs = new HashMap<>(0);
 
+    private final DamageFollower damage = new DamageFollower();
     private final int site;
 
     /** While all are dark no session can end, so newcomers would be counted on top of those whom they replace. */
@@ -78,6 +79,9 @@ final class SiteTally {
         darkUntilMs = second.getBlackedOut() ? look.wallMs() + 1000 : darkUntilMs;
         endedWaitsMs.forEach((viewer, admittedMs) -> endWait(minute, viewer, admittedMs));
         endedWaitsMs.clear();
+        if (second.hasDamage()) {
+            damage.addNews(second.getDamage(), minute);
+        }
         boolean cutOff = second.getUnreported()
                 || (!second.getConnected() && ledger.owner().getEpoch() != 0);
         sums.setSeconds(sums.getSeconds() + seconds)

@@ -2,6 +2,7 @@ package tv.tiercast.agent.site;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.protocol.Concerns;
@@ -10,6 +11,7 @@ import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.standby.Attendance;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.protocol.vitals.SiteDamage;
 import tv.tiercast.runtime.Release;
 
 /** What an owner tells the controllers of the site's nodes, and of the bytes that its forwarder sends. */
@@ -58,6 +60,10 @@ final class SiteVitals {
         }
     }
 
+    void onDamage(Optional<SiteDamage> totals) {
+        totals.ifPresent(own::setDamage);
+    }
+
     void onStalls(List<Concern> present) {
         stalls = present;
     }
@@ -65,6 +71,7 @@ final class SiteVitals {
     /** For a new owner. */
     void restart() {
         standby = null;
+        own.clearDamage();
     }
 
     /** Whether this agent has ever raised the alarm for a standby that has gone. */

@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,7 @@ class BridgeLinesIT {
                 "aStreamFollowsTheMachinesAddressOrNamesItsLack",
                 "datagramsFitThePortsMtu",
                 "whatAShaperDropsIsLoss",
+                "whatTheQueueDropsOfOtherTrafficIsNoLoss",
                 "aKeyFrameThatTheQueueHasRoomForIsNoLoss",
                 "aGeneralQueryComesWithASenderAndWithout",
                 "rtpWithAWrongChecksumIsNotRead",
@@ -105,6 +107,27 @@ class BridgeLinesIT {
             await(() -> {
                 send(70);
                 return stream.measure().lossPpm() > 100_000;
+            });
+        }
+
+        /** The other stream stands for a download. Its own loss shows that the relay has seen the port's drops. */
+        void whatTheQueueDropsOfOtherTrafficIsNoLoss() throws Exception {
+            sh("""
+                    tc qdisc add dev line root handle 1: htb default 20
+                    tc class add dev line parent 1: classid 1:10 htb rate 100mbit quantum 1514
+                    tc class add dev line parent 1: classid 1:20 htb rate 100mbit quantum 1514
+                    tc qdisc add dev line parent 1:20 tbf rate 1mbit burst 32kbit latency 100ms
+                    tc filter add dev line parent 1: protocol ip u32 match ip dst 239.9.0.1/32 flowid 1:10
+                    """);
+            StreamSink other = lines.open("line", BoxAddress.parse(2, "", "239.9.0.2:5000"), () -> 0, () -> 0);
+            AtomicInteger lossy = new AtomicInteger();
+
+            await(() -> {
+                other.send(new byte[70 * TsPackets.BYTES], 70 * TsPackets.BYTES);
+                send(70);
+                boolean otherLoses = other.measure().lossPpm() > 0;
+                assertThat(stream.measure().lossPpm()).isZero();
+                return otherLoses && lossy.incrementAndGet() == 80;
             });
         }
 
