@@ -12,6 +12,7 @@ import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.DeadTier;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteTiers;
 
@@ -33,6 +34,17 @@ class UnavailableTiersTest {
         assertThat(List.of(site.kbps(2), site.kbps(3))).containsExactly(2_000, 5_000);
         kill();
         assertThat(List.of(site.kbps(1), site.kbps(2))).containsOnly(5_000);
+    }
+
+    @Test
+    void neitherADeathNorAReturnIsBlamedOnTheConfiguration() {
+        site.join(1, 1, BASIC, 9_000);
+
+        kill(TierFacts.dead(1, 5_000));
+        assertThat(site.ledger.reason(site.ledger.slotOf(1))).isEqualTo(Reason.TIER_DEAD);
+
+        kill();
+        assertThat(site.ledger.reason(site.ledger.slotOf(1))).isEqualTo(Reason.STREAMS_CHANGED);
     }
 
     @Test

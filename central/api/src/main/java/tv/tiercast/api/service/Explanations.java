@@ -19,6 +19,7 @@ import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.protocol.vitals.ViewerDamage;
 
 /** A viewer's moves, in words for whoever is on call. */
 final class Explanations {
@@ -97,9 +98,22 @@ final class Explanations {
                                 + ", and no other group arrives to show that the uplink works. The fault is in the uplink, or in"
                                 + " the tier's encoder or address.";
                     case Concerns.NO_PORT -> "it is not in the ports table of its site's forwarder.";
+                    case "relay" ->
+                        "its site's relay is down, cannot send to it, or cannot play its tier, as when that is scrambled.";
                     default -> "its port is not on the site's bridge, or does not take its group.";
                 }
                 + " See the alarm " + cause.alarm() + ".";
+    }
+
+    static String damage(ViewerDamage damage) {
+        if (damage.getSeconds() == 0) {
+            return "";
+        }
+        return (damage.getAgoS() < 2
+                        ? " Its picture is damaged, and has been for " + damage.getSeconds() + " s in all"
+                        : " Its picture was damaged for " + damage.getSeconds() + " s in all, last " + damage.getAgoS()
+                                + " s ago")
+                + ": packets were lost before they reached its site, which its score leaves out.";
     }
 
     static String override(@Nullable Priority ruling) {

@@ -43,6 +43,7 @@ import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.protocol.vitals.ViewerDamage;
 
 /**
  * One site on one replica. Its owner writes the records, and the replica checks and keeps them. Queries are answered from
@@ -267,6 +268,11 @@ public final class StoredSite implements SiteView {
     }
 
     @Override
+    public List<ViewerDamage> damaged() {
+        return survey.damaged();
+    }
+
+    @Override
     public @Nullable StandingFallback fallback() {
         FallbackNotice cut = owner.summary().getUnstoredCut();
         return cut.getNumber() > facts().version()
@@ -385,7 +391,10 @@ public final class StoredSite implements SiteView {
             owner = new OwnerContact(host, host.isLeading());
             policy.onGranted(id(), owner());
             survey.onNewOwner();
-            log.news.onNewOwner(id(), wallMs, host.node().chronicler());
+            if (epoch != 0) {
+                // Only an owner reports its refusals, so its last ones go with it.
+                host.node().chronicler().onRefusalsMissed(id(), wallMs);
+            }
         }
         agents.send(grant);
     }

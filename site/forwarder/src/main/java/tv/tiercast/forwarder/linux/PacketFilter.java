@@ -65,9 +65,16 @@ public final class PacketFilter {
         return filter.cutTagged(TAGGED_BYTES).op(KEEP, WHOLE);
     }
 
+    /** IGMP with this VLAN's tag or, for 0, with none. */
+    static PacketFilter igmpOf(int vlan) {
+        PacketFilter filter = new PacketFilter().dropOtherVlans(vlan);
+        filter.op(LOAD_BYTE, 9).dropUnless(2);
+        return filter.op(KEEP, WHOLE);
+    }
+
     /** UDP, without the fragments that have no header, and without other VLANs. A checksum covers all of a datagram. */
-    public static PacketFilter wholeDatagrams() {
-        PacketFilter filter = new PacketFilter().cutTagged(0);
+    public static PacketFilter wholeDatagrams(int vlan) {
+        PacketFilter filter = new PacketFilter().dropOtherVlans(vlan);
         filter.op(LOAD_BYTE, 9).dropUnless(17);
         filter.op(LOAD_HALF, 6).op(AND, 0x1FFF).dropUnless(0);
         return filter.op(KEEP, WHOLE);
@@ -87,6 +94,17 @@ public final class PacketFilter {
             filter.op(KEEP, WHOLE);
         }
         return filter.op(KEEP, 0);
+    }
+
+    /** The IP header of each packet from this UDP port to this group that has got through the interface's queue. */
+    public static PacketFilter outgoingHeaders(int fromPort, int group) {
+        PacketFilter filter = new PacketFilter(true);
+        filter.op(LOAD_HALF, PACKET_TYPE).dropUnless(OUTGOING);
+        filter.op(LOAD_HALF, ETHER_TYPE).dropUnless(0x800);
+        filter.op(LOAD_BYTE, 9).dropUnless(17);
+        filter.op(LOAD_WORD, 16).dropUnless(group);
+        filter.op(HEADER_LENGTH_TO_X, 0).op(LOAD_HALF_PAST_X, 0).dropUnless(fromPort);
+        return filter.op(KEEP, 20);
     }
 
     /** What leaves and makes a switch take the sender for a multicast router: PIM, queries and router advertisements. */
@@ -125,6 +143,15 @@ public final class PacketFilter {
     private PacketFilter cutTagged(int keptBytes) {
         op(LOAD_WORD, HAS_VLAN_TAG).skipUnless(IF_EQUAL, 1, 3);
         return op(LOAD_WORD, VLAN_TAG).skipUnless(IF_ANY_BIT, VLAN_NUMBER, 1).op(KEEP, keptBytes);
+    }
+
+    private PacketFilter dropOtherVlans(int vlan) {
+        if (vlan == 0) {
+            return cutTagged(0);
+        }
+        op(LOAD_WORD, HAS_VLAN_TAG).dropUnless(1);
+        op(LOAD_WORD, VLAN_TAG).op(AND, VLAN_NUMBER).dropUnless(vlan);
+        return this;
     }
 
     private PacketFilter keepIf(int value) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.testing.TestNamespace;
 
 /** The driver behind a real upstream switch. Each story runs in a second JVM, which has a network of its own. */
@@ -483,7 +484,7 @@ class RealNetworkIT {
         static void whatVanishesIsServedAgain(BridgedSite site) throws Exception {
             AtomicInteger queries = new AtomicInteger();
             try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
-                bridge.listen(new MulticastSwitch.Listener() {
+                bridge.listen(new Uplink.Listener() {
                     @Override
                     public void onKeyFrame(Flow flow, long agoUs) {}
 

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.linux.BridgeView;
 import tv.tiercast.forwarder.linux.PacketRing;
 import tv.tiercast.forwarder.linux.QueueDrops;
-import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.relay.box.IgmpRecord;
@@ -78,7 +78,7 @@ public final class BridgeLines implements LinePorts {
     }
 
     @Override
-    public void tapUplink(MulticastSwitch.Tap tap) {
+    public void tapUplink(Uplink.Tap tap) {
         ring.showTo(tap);
     }
 
@@ -110,8 +110,8 @@ public final class BridgeLines implements LinePorts {
         // The group names the sender, so that every relay is the same one to a box.
         DatagramPacker packer =
                 new DatagramPacker(address.rtp(), address.address().group(), rtpNumbers);
-        return new LineStream(
-                () -> new LineSocket(index, address.address()), packer, lineKbps, () -> queues.lossPpm(index), scratch);
+        StreamDrops drops = new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index), scratch);
+        return new LineStream(() -> new LineSocket(index, address.address()), packer, lineKbps, drops, scratch);
     }
 
     @Override

@@ -42,7 +42,9 @@ class SimulationTest {
         "PLANNED, 10",
         "TIERS, 10",
         "CHANNELS, 12",
-        "LINES, 10"
+        "CONGESTION, 6",
+        "LINES, 10",
+        "HOMES, 3"
     })
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
         Campaign campaign = Campaign.run(mix, 1, seeds, 2, (outcome, done) -> {});
