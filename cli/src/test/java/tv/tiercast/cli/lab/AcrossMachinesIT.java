@@ -1,5 +1,6 @@
 package tv.tiercast.cli.lab;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -34,16 +35,10 @@ class AcrossMachinesIT {
         try (Ports ports = Ports.claim();
                 Distribution tiercast = new Distribution(home)) {
             int port = ports.take().port() + 3; // the three below it serve the probes
-            tiercast.run(
-                    "keys",
-                    "create",
-                    "keys",
-                    "--controller=" + CONTROLLERS + ":" + (port + 1),
-                    "--controller=" + CONTROLLERS + ":" + (port + 4),
-                    "--controller=" + CONTROLLERS + ":" + (port + 7));
-            start(tiercast, CONTROLLERS, port).says("Running");
+            createKeys(tiercast, port);
+            start(tiercast, CONTROLLERS, SITES, port).says("Running");
 
-            JsonNode summary = start(tiercast, SITES, port).ends(0).json();
+            JsonNode summary = start(tiercast, SITES, SITES, port).ends(0).json();
 
             assertThat(summary.get("faults").asInt()).isEqualTo(4);
             assertThat(summary.at("/controller_links/open")).hasSize(3).allMatch(links -> links.asInt() == 6);
@@ -61,7 +56,45 @@ class AcrossMachinesIT {
         }
     }
 
-    private static Distribution.Command start(Distribution tiercast, String self, int port) throws Exception {
+    @Test
+    void aSiteHostJudgesItsOwnHistoryAndTheRunnerAddsItUp(@TempDir Path home) throws Exception {
+        Files.writeString(home.resolve("storm.yaml"), """
+                duration_s: 4
+                zaps_per_hour: 200
+                sites: {count: 2, viewers: 100}
+                events: [{at_s: 1, do: budget, to_share_of_need: 0.3}]
+                """);
+        try (Ports ports = Ports.claim();
+                Distribution tiercast = new Distribution(home)) {
+            int port = ports.take().port() + 3;
+            createKeys(tiercast, port);
+            Distribution.Command host = start(tiercast, SITES, CONTROLLERS, port);
+
+            JsonNode summary = start(tiercast, CONTROLLERS, CONTROLLERS, port).ends(0).json();
+            host.ends(0);
+
+            assertThat(summary.at("/time_to_fit_ms/n").asInt()).isPositive();
+            assertThat(summary.at("/where_the_time_goes/phases/1/last_because").has(SITES)).isTrue();
+            ObjectNode addedUp = (ObjectNode) tiercast.run("check", CONTROLLERS, "--json").json();
+            assertThat(addedUp.at("/traffic/ledgers_compared").asInt()).isEqualTo(2);
+            assertThat(addedUp.get("parts_judged_elsewhere").asInt()).isEqualTo(1);
+            String part = "history/part-viewers-0-0.history";
+            Files.copy(home.resolve(SITES).resolve(part), home.resolve(CONTROLLERS).resolve(part));
+            assertThat(tiercast.run("check", CONTROLLERS, "--json").json()).isEqualTo(addedUp.put("parts_judged_elsewhere", 0));
+        }
+    }
+
+    private static void createKeys(Distribution tiercast, int port) throws Exception {
+        tiercast.run(
+                "keys",
+                "create",
+                "keys",
+                "--controller=" + CONTROLLERS + ":" + (port + 1),
+                "--controller=" + CONTROLLERS + ":" + (port + 4),
+                "--controller=" + CONTROLLERS + ":" + (port + 7));
+    }
+
+    private static Distribution.Command start(Distribution tiercast, String self, String runner, int port) throws Exception {
         return tiercast.start(
                 "run",
                 "storm.yaml",
@@ -70,7 +103,7 @@ class AcrossMachinesIT {
                 "--out=" + self,
                 "--keys=keys",
                 "--port=" + port,
-                "--runner=" + SITES,
+                "--runner=" + runner,
                 "--controller-hosts=" + String.join(",", CONTROLLERS, CONTROLLERS, CONTROLLERS),
                 "--site-hosts=" + SITES);
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.checker;
 
+import tv.tiercast.checker.history.PartVerdict;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.stream.IntStream;
 import tv.tiercast.checker.history.History;
@@ -11,9 +12,11 @@ import tv.tiercast.checker.replay.SiteReplay;
 import tv.tiercast.checker.replay.UnreadSpans;
 import tv.tiercast.checker.rules.Rules;
 
-/** The outcome of one part of a history. Sites are independent, so parts need not know of each other. */
-record PartCheck(Findings findings, RunCoverage traffic) {
-    static PartCheck of(History history, String part, RunFacts run) {
+/** Judges one part of a history. Sites are independent, so parts need not know of each other. */
+final class PartCheck {
+    private PartCheck() {}
+
+    static PartVerdict of(History history, String part, RunFacts run) {
         Findings findings = new Findings();
         RunCoverage traffic = new RunCoverage();
         Int2ObjectOpenHashMap<SiteReplay> sites = new Int2ObjectOpenHashMap<>();
@@ -50,6 +53,6 @@ record PartCheck(Findings findings, RunCoverage traffic) {
             replay.end(endUs[0]);
             traffic.add(replay.site(), history.window(), endUs[0]);
         }
-        return new PartCheck(findings, traffic);
+        return findings.toMessage().setPart(part).setCoverage(traffic.toMessage()).build();
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.checker;
 
+import tv.tiercast.checker.history.PartVerdict;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.checker.history.Fault;
@@ -151,22 +152,26 @@ public final class RunCoverage {
         dropped += explained ? 0 : unread.getDropped();
     }
 
-    void add(RunCoverage other) {
-        servedSites += other.servedSites;
-        comparedLedgers += other.comparedLedgers;
-        darkSites += other.darkSites;
-        viewers += other.viewers;
-        admitted += other.admitted;
-        refused += other.refused;
-        shed += other.shed;
-        unsettled += other.unsettled;
-        stranded += other.stranded;
-        answeredLate += other.answeredLate;
-        overstayed += other.overstayed;
-        viewerSeconds += other.viewerSeconds;
-        reports += other.reports;
-        dropped += other.dropped;
-        worstLagUs = Math.max(worstLagUs, other.worstLagUs);
+    PartVerdict.Coverage toMessage() {
+        return PartVerdict.Coverage.newBuilder().setServedSites(servedSites).setComparedLedgers(comparedLedgers).setDarkSites(darkSites).setViewers(viewers).setAdmitted(admitted).setRefused(refused).setShed(shed).setUnsettled(unsettled).setStranded(stranded).setAnsweredLate(answeredLate).setOverstayed(overstayed).setViewerSeconds(viewerSeconds).setReports(reports).setDropped(dropped).setWorstLagUs(worstLagUs).build();
+    }
+
+    void add(PartVerdict.Coverage part) {
+        servedSites += part.getServedSites();
+        comparedLedgers += part.getComparedLedgers();
+        darkSites += part.getDarkSites();
+        viewers += part.getViewers();
+        admitted += part.getAdmitted();
+        refused += part.getRefused();
+        shed += part.getShed();
+        unsettled += part.getUnsettled();
+        stranded += part.getStranded();
+        answeredLate += part.getAnsweredLate();
+        overstayed += part.getOverstayed();
+        viewerSeconds += part.getViewerSeconds();
+        reports += part.getReports();
+        dropped += part.getDropped();
+        worstLagUs = Math.max(worstLagUs, part.getWorstLagUs());
     }
 
     /** The reasons, if any, why this is too little for a pass. */

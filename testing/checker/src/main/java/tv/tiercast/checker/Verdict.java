@@ -22,11 +22,13 @@ public final class Verdict {
     private final Findings findings;
     private final RunCoverage traffic;
     private final List<String> doubts;
+    private final int partsElsewhere;
 
-    Verdict(Findings findings, RunCoverage traffic, List<String> doubts) {
+    Verdict(Findings findings, RunCoverage traffic, List<String> doubts, int partsElsewhere) {
         this.findings = findings;
         this.traffic = traffic;
         this.doubts = List.copyOf(doubts);
+        this.partsElsewhere = partsElsewhere;
     }
 
     /** No violation, and enough happened for that to mean something. */
@@ -85,6 +87,7 @@ public final class Verdict {
                 .put("unsettled", traffic.unsettled())
                 .put("answered_late", traffic.answeredLate())
                 .put("ledgers_compared", traffic.comparedLedgers());
+        json.put("parts_judged_elsewhere", partsElsewhere);
         doubts.forEach(json.putArray("doubts")::add);
         ArrayNode details = json.putArray("details");
         for (Violation violation : violations()) {
@@ -117,6 +120,9 @@ public final class Verdict {
                     Locale.ROOT,
                     "The lab's viewers ran up to %.1f s late, which can itself cause violations. Repeat with more cores.\n",
                     traffic.worstLagUs() / 1e6));
+        }
+        if (partsElsewhere > 0) {
+            text.append("The site hosts judged ").append(partsElsewhere).append(" of the history's parts, and keep them.\n");
         }
         doubts.forEach(doubt -> text.append("Not a pass: ").append(doubt).append(".\n"));
         if (doubts.isEmpty()) {

@@ -1,5 +1,9 @@
 package tv.tiercast.checker;
 
+import tv.tiercast.checker.history.PartVerdict;
+import tv.tiercast.checker.history.HistoryWriter;
+import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.checker.history.History;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.checker.Story.holds;
 import static tv.tiercast.checker.Story.twoViewers;
@@ -38,6 +42,24 @@ class CheckerTest {
             story.shows(story.untoldInstall());
             assertThat(story.waitsUntil(12).broken()).isEqualTo(silent ? List.of() : List.of("durable"));
         }
+    }
+
+    @Test
+    void whatASiteHostHasFoundCountsAsIfTheRunnerHadFoundIt() {
+        Story story = twoViewers().measures(4, 50_000).at(4).budget(5_000).commits(holds(4, 2, 400, BUDGET));
+        story.shows(story.untoldInstall());
+        History atHost = History.open(story.waitsUntil(12).record());
+        HistoryStore atRunner = HistoryStore.inMemory();
+        try (HistoryWriter<RunEvent> run = HistoryWriter.forRun(atRunner);
+                HistoryWriter<PartVerdict> verdicts = HistoryWriter.create(atRunner, Checker.VERDICTS_FILE)) {
+            atHost.runEvents().forEach(run::write);
+            Checker.checkParts(atHost).forEach(verdicts::write);
+        }
+
+        Verdict addedUp = Checker.check(History.open(atRunner));
+
+        assertThat(addedUp.counts()).containsEntry("durable", 1L);
+        assertThat(addedUp.toJson()).isEqualTo(Checker.check(atHost).toJson().put("parts_judged_elsewhere", 1));
     }
 
     @Test

@@ -477,6 +477,11 @@ final class Story {
 
     /** Lets a second pass, and judges it all. */
     Verdict verdict() {
+        return Checker.check(History.open(record()));
+    }
+
+    /** Lets a second pass, and writes it all down. */
+    HistoryStore record() {
         nowUs += 1_000_000;
         shows(delivery());
         site(SiteEvent.newBuilder()
@@ -491,7 +496,7 @@ final class Story {
             run.stream().sorted(Comparator.comparingLong(RunEvent::getAtUs)).forEach(runFile::write);
             site.forEach(part::write);
         }
-        return Checker.check(History.open(store));
+        return store;
     }
 
     /** The promise of each violation. */

@@ -1,5 +1,6 @@
 package tv.tiercast.checker.history;
 
+import java.util.function.Function;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -49,14 +50,7 @@ public final class History {
     public static History open(HistoryStore store) {
         List<RunEvent> events = new ArrayList<>();
         read(store, RUN_FILE, RunEvent.parser(), events::add);
-        try {
-            return new History(
-                    store,
-                    events,
-                    store.names().stream().filter(History::isPartFile).toList());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return new History(store, events, namesIn(store).stream().filter(History::isPartFile).toList());
     }
 
     public static String fileOfPart(String part) {
@@ -107,6 +101,27 @@ public final class History {
     /** Streams one of {@link #parts}. */
     public void readPart(String part, Consumer<SiteEvent> consumer) {
         read(store, part, SiteEvent.parser(), consumer);
+    }
+
+    /**
+     * What other machines have made of the parts that they hold. A part that has been copied here is left out, since it can
+     * be read itself. Empty if there is no such file.
+     */
+    public <E> List<E> ofAbsentParts(String file, Parser<E> parser, Function<E, String> partOf) {
+        List<E> results = new ArrayList<>();
+        if (namesIn(store).contains(file)) {
+            read(store, file, parser, results::add);
+        }
+        results.removeIf(result -> parts.contains(partOf.apply(result)));
+        return results;
+    }
+
+    private static List<String> namesIn(HistoryStore store) {
+        try {
+            return store.names();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static <E> void read(HistoryStore store, String name, Parser<E> parser, Consumer<E> consumer) {

@@ -34,7 +34,7 @@ public final class HistoryWriter<E extends MessageLite> implements AutoCloseable
         return create(store, History.fileOfPart(part));
     }
 
-    private static <E extends MessageLite> HistoryWriter<E> create(HistoryStore store, String name) {
+    public static <E extends MessageLite> HistoryWriter<E> create(HistoryStore store, String name) {
         try {
             return new HistoryWriter<>(store.create(name));
         } catch (IOException e) {

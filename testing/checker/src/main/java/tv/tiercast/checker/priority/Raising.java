@@ -46,6 +46,7 @@ final class Raising {
 
     /** The move may be taken back before it is delivered, or take such a move back, so the viewer waits on. */
     void onPlacedOnPaper(ReplayedViewer viewer, PassedOver state) {
+        waiting.onMoved(viewer);
         if (state.isShort(viewer)) {
             shortfalls.put(viewer, new Shortfall());
         } else {
@@ -134,6 +135,9 @@ final class Raising {
                 report(loss.get().viewer(), commit.acceptedUs(), describe(loss.get(), commit), state);
             } else if (orders.canBeTried(shortfalls.size()) && orders.hasRequestBelow(priority)) {
                 site.judge(Check.ORDER_OF_REQUESTS);
+                if (orders.sparesAll(priority)) {
+                    continue;
+                }
                 claims(priority, commit, state).entrySet().stream()
                         .filter(claim -> !orders.canSpare(claim.getKey(), claim.getValue()))
                         .findFirst()

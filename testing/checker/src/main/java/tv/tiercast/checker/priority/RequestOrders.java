@@ -1,5 +1,6 @@
 package tv.tiercast.checker.priority;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ final class RequestOrders {
     private final PassedOver state;
     private final List<Placement> requests;
     private final List<Placement> moves;
+    private final Int2LongOpenHashMap costsKbps = new Int2LongOpenHashMap(0);
 
     RequestOrders(Commit commit, PassedOver state) {
 
@@ -47,41 +49,50 @@ final class RequestOrders {
                         && request.to().isMember());
     }
 
-    /** Whether some order leaves this viewer's room alone, or no order can be seen to fit at all. */
+    /**
+     * Whether some order takes no room from anyone of this priority, or no order can be seen to fit at all. That settles most
+     * records, whose requests ride groups that are open anyway, without a look at those who wait.
+     */
+    boolean sparesAll(int priority) {
+        return hasOrder((done, next) -> takesNoRoom(priority, done, next)) || !hasOrder((done, next) -> true);
+    }
+
+    /** Whether some order leaves this viewer's room alone. Ask only if {@link #sparesAll} is false. */
     boolean canSpare(ReplayedViewer viewer, Ceiling ceiling) {
-        if (viewer.committed().isParked()
-                || requests.stream().anyMatch(request -> request.viewer().equals(viewer))) {
+        if (viewer.committed().isParked() || requests.stream().anyMatch(request -> request.viewer().equals(viewer))) {
             return true;
         }
-        // As in Takings, a request that adds nothing to this takes no room.
-        Squeeze floor = Squeeze.below(state.occupancy().priorityOf(viewer));
-        long[] tiersKbps = IntStream.range(0, 1 << requests.size())
-                .mapToLong(done -> state.occupancy().without(notIn(done), () -> claimedKbps(viewer, ceiling)))
-                .toArray();
-        return hasOrder((done, next) -> state.occupancy().priorityOf(requests.get(next))
-                                <= state.occupancy().priorityOf(viewer)
-                        || !requests.get(next).to().isMember()
-                        || tiersKbps[done] == 0
-                        || costKbps(done | 1 << next, floor) <= costKbps(done, floor)
-                        || state.occupancy()
-                                        .without(
-                                                notIn(done | 1 << next),
-                                                () -> state.hasUplinkFor(
-                                                                viewer,
-                                                                ceiling.atMost((int) tiersKbps[done]),
-                                                                state.squeezeFor(viewer))
-                                                        ? 1
-                                                        : 0)
-                                == 1)
-                || !hasOrder((done, next) -> true);
+        int priority = state.occupancy().priorityOf(viewer);
+        return hasOrder((done, next) -> takesNoRoom(priority, done, next) || leavesRoom(viewer, ceiling, done, next));
+    }
+
+    /** As in {@link Takings}, a request takes none if it adds nothing to the least that the site can cost beside the priority. */
+    private boolean takesNoRoom(int priority, int done, int next) {
+        Placement request = requests.get(next);
+        Squeeze floor = Squeeze.below(priority);
+        return state.occupancy().priorityOf(request) <= priority
+                || !request.to().isMember()
+                || costKbps(done | 1 << next, floor) <= costKbps(done, floor);
+    }
+
+    private boolean leavesRoom(ReplayedViewer viewer, Ceiling ceiling, int done, int next) {
+        int claimedKbps = (int) state.occupancy().without(notIn(done), () -> claimedKbps(viewer, ceiling));
+        return claimedKbps == 0
+                || state.occupancy().without(
+                        notIn(done | 1 << next),
+                        () -> state.hasUplinkFor(viewer, ceiling.atMost(claimedKbps), state.squeezeFor(viewer)) ? 1 : 0)
+                    == 1;
     }
 
     /** Room that the record's own moves have made for its requests was never the viewer's. What a weak link frees is. */
     private long claimedKbps(ReplayedViewer viewer, Ceiling ceiling) {
         int kbps = state.bestKbps(viewer, ceiling);
+        if (kbps == 0) {
+            return 0;
+        }
         List<Placement> others =
                 moves.stream().filter(move -> !move.viewer().equals(viewer)).toList();
-        return kbps == 0 ? 0 : state.occupancy().without(others, () -> state.bestKbps(viewer, ceiling.atMost(kbps)));
+        return state.occupancy().without(others, () -> state.bestKbps(viewer, ceiling.atMost(kbps)));
     }
 
     private interface Allowed {
@@ -108,7 +119,9 @@ final class RequestOrders {
     }
 
     private long costKbps(int done, Squeeze squeeze) {
-        return state.occupancy().without(notIn(done), () -> state.occupancy().costKbps(squeeze));
+        return costsKbps.computeIfAbsent(
+                done * Squeeze.COUNT + squeeze.index(),
+                unused -> state.occupancy().without(notIn(done), () -> state.occupancy().costKbps(squeeze)));
     }
 
     private List<Placement> notIn(int done) {

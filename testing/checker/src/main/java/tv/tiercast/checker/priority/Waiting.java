@@ -1,5 +1,7 @@
 package tv.tiercast.checker.priority;
 
+import tv.tiercast.checker.replay.Place;
+import java.util.HashMap;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -26,7 +28,18 @@ final class Waiting {
         }
     }
 
+    /** All that decides whether a viewer still has its room. */
+    private record Need(int channel, int heldKbps, String device, int priority, int tierKbps, long budgetKbps) {}
+
+    private static final long STALE = -1;
+
     private final Map<ReplayedViewer, Wait> waits = new LinkedHashMap<>();
+
+    /** One viewer with each need, so that a record which takes nobody's room costs no look at everyone. */
+    private final Map<Need, ReplayedViewer> samples = new HashMap<>();
+
+    /** The budget under which they were taken. */
+    private long sampledKbps = STALE;
 
     /**
      * Notes the tier that a viewer could have now, or 0, and returns how long it has waited.
@@ -40,6 +53,7 @@ final class Waiting {
             return 0;
         }
         Wait wait = waits.computeIfAbsent(viewer, first -> new Wait());
+        sampledKbps = STALE;
         wait.follow(budgetKbps);
         wait.waitedUs += wait.tierKbps == 0 ? Math.min(elapsedUs, unchangedUs) : elapsedUs;
         wait.tierKbps = tierKbps;
@@ -48,24 +62,50 @@ final class Waiting {
 
     /** Ends the wait of those for whom the room has gone, however briefly. Room that only a rise has brought counts from that rise. */
     void keepThoseWithRoom(PassedOver state) {
+        if (state.budgetKbps() == sampledKbps && samplesHaveRoom(state)) {
+            return;
+        }
+        Map<Need, Boolean> hasRoom = new HashMap<>();
+        samples.clear();
+        sampledKbps = state.budgetKbps();
         waits.forEach((viewer, wait) -> {
             wait.follow(state.budgetKbps());
-            while (!wait.rooms.isEmpty()
-                    && !state.lessKbps(state.budgetKbps() - wait.rooms.getFirst().budgetKbps)
-                            .fits(viewer, wait.tierKbps, state.squeezeFor(viewer))) {
+            while (!wait.rooms.isEmpty()) {
+                Place place = viewer.committed();
+                Need need = new Need(place.channel(), place.kbps(), viewer.device(), viewer.priority(), wait.tierKbps, wait.rooms.getFirst().budgetKbps);
+                if (hasRoom.computeIfAbsent(need, first -> fits(need, viewer, state))) {
+                    samples.putIfAbsent(need, viewer);
+                    break;
+                }
                 wait.rooms.removeFirst();
             }
         });
         waits.values().removeIf(wait -> wait.rooms.isEmpty());
     }
 
+    private boolean samplesHaveRoom(PassedOver state) {
+        return samples.entrySet().stream().allMatch(sample -> fits(sample.getKey(), sample.getValue(), state));
+    }
+
+    private static boolean fits(Need need, ReplayedViewer viewer, PassedOver state) {
+        return state.lessKbps(state.budgetKbps() - need.budgetKbps).fits(viewer, need.tierKbps, state.squeezeFor(viewer));
+    }
+
+    /** The viewer has another place in the ledger, and waits on. */
+    void onMoved(ReplayedViewer viewer) {
+        if (waits.containsKey(viewer)) {
+            sampledKbps = STALE;
+        }
+    }
+
     void forget(ReplayedViewer viewer) {
-        if (!waits.isEmpty()) {
-            waits.remove(viewer);
+        if (waits.remove(viewer) != null) {
+            sampledKbps = STALE;
         }
     }
 
     void clear() {
         waits.clear();
+        sampledKbps = STALE;
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.checker.replay;
 
+import tv.tiercast.checker.history.PartVerdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -23,14 +24,34 @@ public final class Findings {
         }
     }
 
-    public void addAll(Findings other) {
-        for (Promise promise : Promise.values()) {
-            violations[index(promise)] += other.violations(promise);
-        }
+    public PartVerdict.Builder toMessage() {
+        PartVerdict.Builder part = PartVerdict.newBuilder();
+        Stream.of(Promise.values()).forEach(promise -> part.putViolations(promise.name(), violations(promise)));
+        Stream.of(Check.values()).forEach(check -> part.putJudged(check.key(), judged(check)));
+        described.forEach(violation -> part.addDescribedBuilder()
+                .setPromise(violation.promise().name())
+                .setSite(violation.site())
+                .setViewer(violation.viewer())
+                .setAtS(violation.atS())
+                .setWhat(violation.what())
+                .addAllEvents(violation.events()));
+        return part;
+    }
+
+    public void addAll(PartVerdict part) {
+        part.getViolationsMap().forEach((promise, count) -> violations[index(Promise.valueOf(promise))] += count);
         for (Check check : Check.values()) {
-            judged[index(check)] += other.judged(check);
+            judged[index(check)] += part.getJudgedOrDefault(check.key(), 0);
         }
-        described.addAll(other.described);
+        for (PartVerdict.Finding found : part.getDescribedList()) {
+            described.add(new Violation(
+                    Promise.valueOf(found.getPromise()),
+                    found.getSite(),
+                    found.getViewer(),
+                    found.getAtS(),
+                    found.getWhat(),
+                    List.copyOf(found.getEventsList())));
+        }
     }
 
     public long violations(Promise promise) {

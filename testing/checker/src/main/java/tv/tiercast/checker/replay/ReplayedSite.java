@@ -47,6 +47,7 @@ public final class ReplayedSite {
 
     private final int id;
     private final RunFacts run;
+    private final Outages outages;
     private final Findings findings;
     private final ReplayedTable table;
     private final List<Gap> gaps = new ArrayList<>();
@@ -64,6 +65,7 @@ public final class ReplayedSite {
     ReplayedSite(int id, RunFacts run, UnreadSpans unread, Findings findings) {
         this.id = id;
         this.run = run;
+        this.outages = run.outages(id);
         this.findings = findings;
         this.table = new ReplayedTable(unread);
     }
@@ -84,7 +86,7 @@ public final class ReplayedSite {
     /** Whether it is the device's lowest tier, which needs no measurement, in any catalog that may have been used. */
     public boolean mayBeLowestTier(Place place, String device) {
         return Stream.concat(
-                        run.catalogsBy(place.sinceUs() + SLACK_US),
+                        catalogsBy(place.sinceUs()).stream(),
                         ownCatalogs.stream().map(OwnCatalog::catalog))
                 .anyMatch(catalog -> catalog.menu(place.channel(), device).lowestKbps() == place.kbps());
     }
@@ -101,7 +103,7 @@ public final class ReplayedSite {
     }
 
     public List<Catalog> catalogsBy(long atUs) {
-        return run.catalogsBy(atUs + SLACK_US).toList();
+        return run.catalogsBy(atUs + SLACK_US);
     }
 
     /** As that version of the network has it. */
@@ -114,7 +116,7 @@ public final class ReplayedSite {
     }
 
     public Outages outages() {
-        return run.outages(id);
+        return outages;
     }
 
     /** When the operator asked to stop the viewer, or else when that was confirmed; never, if it was not. */

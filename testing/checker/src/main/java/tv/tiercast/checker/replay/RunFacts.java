@@ -1,5 +1,7 @@
 package tv.tiercast.checker.replay;
 
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ public final class RunFacts {
     private final Map<Integer, StoredLog> logs = new HashMap<>();
     private final Map<Integer, RunEvent> ledgers = new HashMap<>();
     private final NavigableMap<Long, Catalog> laterCatalogs = new TreeMap<>();
+    private final NavigableMap<Long, List<Catalog>> catalogsSince = new TreeMap<>();
     private final Map<Long, Catalog> byVersion = new HashMap<>();
     private final Map<ViewerStop, Long> stopsUs = new HashMap<>();
     private int faults;
@@ -67,6 +70,12 @@ public final class RunFacts {
                 default -> {}
             }
         }
+        List<Catalog> asked = new ArrayList<>(List.of(catalog));
+        catalogsSince.put(Long.MIN_VALUE, List.copyOf(asked));
+        laterCatalogs.forEach((atUs, later) -> {
+            asked.add(later);
+            catalogsSince.put(atUs, List.copyOf(asked));
+        });
     }
 
     public Set<Integer> sites() {
@@ -130,8 +139,8 @@ public final class RunFacts {
     }
 
     /** The first catalog, and each that the operator had asked for by then. */
-    public Stream<Catalog> catalogsBy(long atUs) {
-        return Stream.concat(Stream.of(catalog), laterCatalogs.headMap(atUs, true).values().stream());
+    List<Catalog> catalogsBy(long atUs) {
+        return requireNonNull(catalogsSince.floorEntry(atUs)).getValue();
     }
 
     private void allowBases(NetworkConfig network) {

@@ -13,7 +13,7 @@ import tv.tiercast.runtime.BadInputException;
  * only its own part.
  *
  * @param self this machine's name in the lists
- * @param runner the machine that plays the operator, and merges and checks the history
+ * @param runner the machine that plays the operator, and adds up the site hosts' verdicts and figures
  * @param siteHosts each runs an agent, a forwarder and their viewers, and the standby of the host before it
  */
 public record Machines(String self, String runner, List<String> controllers, List<String> siteHosts, int firstPort) {
@@ -42,6 +42,11 @@ public record Machines(String self, String runner, List<String> controllers, Lis
     /** Where the runner tells the time. */
     public Address timekeeperAddress() {
         return new Address(runner, firstPort - 1);
+    }
+
+    /** Where the runner takes the site hosts' verdicts and figures. */
+    public Address resultsAddress() {
+        return new Address(runner, firstPort - 2);
     }
 
     /** Where a controller's machine stores the records that measure the limit, by UDP. */

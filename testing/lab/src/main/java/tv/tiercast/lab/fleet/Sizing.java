@@ -1,5 +1,7 @@
 package tv.tiercast.lab.fleet;
 
+import tv.tiercast.lab.population.Population;
+import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.lab.conduct.Node;
@@ -14,6 +16,7 @@ import tv.tiercast.runtime.BadInputException;
  * @param controllerCores the cores to which each controller is held; 0 for no limit
  * @param spread whether each controller has a machine of its own
  * @param viewers in the whole fleet
+ * @param hostViewers those for which an agent, a forwarder and their audience are given memory
  * @param ownLinks whether each site has its own links to the controllers, or shares those of its lane
  */
 public record Sizing(
@@ -24,6 +27,7 @@ public record Sizing(
         int controllerCores,
         boolean spread,
         long viewers,
+        long hostViewers,
         int sites,
         boolean ownLinks) {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -56,12 +60,21 @@ public record Sizing(
                 controllerCores,
                 spread,
                 viewers,
+                spread ? mostViewersOfAHost(scenario, hostCount) : viewers / hostCount,
                 scenario.sites().count(),
                 true);
     }
 
+    /** Among many hosts of uneven sites, one may have twice the mean. */
+    private static long mostViewersOfAHost(Scenario scenario, int hosts) {
+        Population population = new Population(scenario);
+        double[] byHost = new double[hosts];
+        scenario.allSites().stream().forEach(site -> byHost[site % hosts] += population.mostViewers(site));
+        return Math.round(Doubles.max(byHost));
+    }
+
     public Sizing withSharedLinks() {
-        return new Sizing(hosts, lanes, shards, controllers, controllerCores, spread, viewers, sites, false);
+        return new Sizing(hosts, lanes, shards, controllers, controllerCores, spread, viewers, hostViewers, sites, false);
     }
 
     /** A small fleet's viewers share one process. */
@@ -114,11 +127,11 @@ public record Sizing(
     String[] javaOptions(Node.Kind kind, boolean sharesMachine) {
         long heapMb = switch (kind) {
             case CONTROLLER -> 0;
-            case AGENT -> 256 + viewers / hosts / 125 + linksMb();
-            case FORWARDER -> 192 + viewers / hosts / 1000;
+            case AGENT -> 256 + hostViewers / 125 + linksMb();
+            case FORWARDER -> 192 + hostViewers / 1000;
         };
         List<String> options = new ArrayList<>();
-        if (heapMb > 0 && viewers / hosts > VIEWERS_OF_A_LARGE_NODE) {
+        if (heapMb > 0 && hostViewers > VIEWERS_OF_A_LARGE_NODE) {
             options.add("-Xms" + heapMb + "m");
         }
         options.addAll(List.of(options(heapMb, sharesMachine)));
@@ -132,7 +145,7 @@ public record Sizing(
     }
 
     String[] viewersOptions(boolean sharesMachine) {
-        long heapMb = 256 + viewers / (spread || viewersPerHost() ? hosts : 1) / 125;
+        long heapMb = 256 + (spread || viewersPerHost() ? hostViewers : viewers) / 125;
         List<String> options = new ArrayList<>(List.of(options(heapMb, sharesMachine)));
         if (viewers > MEASURED_FLEET && viewers <= LARGE_FLEET && !isCrowded()) {
             // New memory can stall the viewers for a second. The limit is soft, since a scenario may multiply a small

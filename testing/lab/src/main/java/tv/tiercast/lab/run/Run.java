@@ -1,5 +1,11 @@
 package tv.tiercast.lab.run;
 
+import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.lab.fleet.Machines;
+import tv.tiercast.checker.history.History;
+import java.util.Map;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -46,6 +52,7 @@ public final class Run implements AutoCloseable {
     private final Narrator narrator;
     private final NetworkConfig network;
     private final @Nullable VideoNetwork video;
+    private final HistoryStore store;
     private final Testbed bed;
     private final Loop loop;
     private final AudienceNews audience = new AudienceNews();
@@ -69,6 +76,7 @@ public final class Run implements AutoCloseable {
             narrator.say("Building a head-end, shaped uplinks and bridges, and encoding test pictures");
             video.build();
         }
+        this.store = HistoryStore.inRunFolder(plan.folder().path());
         this.bed = new Testbed(plan);
         this.loop = bed.platform.newLoop("conductor");
         RunPlan.Spread spread = plan.spread();
@@ -89,7 +97,7 @@ public final class Run implements AutoCloseable {
         return List.copyOf(bed.nodes());
     }
 
-    /** On a machine that is not the runner: serves until its viewers have finished or, with none, until stopped. */
+    /** On a machine that is not the runner: serves until its viewers have finished, and judges their sites. With none, it serves until stopped. */
     public void serve() {
         bed.startNodes(network);
         List<Child> viewers = bed.startViewers();
@@ -106,6 +114,10 @@ public final class Run implements AutoCloseable {
         meter.finish();
         cues.report(bed.withMachine(meter.usage()));
         await("the run", Integer.MAX_VALUE, over);
+        bed.children.close();
+        narrator.say("Checking the promises at this machine's sites");
+        Machines machines = requireNonNull(plan.spread()).machines();
+        awaitResults("the runner", HostJudge.start(bed.platform, machines.resultsAddress(), machines.self(), store));
     }
 
     /**
@@ -123,7 +135,6 @@ public final class Run implements AutoCloseable {
                 Narrator.count(bed.stage.hostedSites().size(), "forwarder"),
                 Narrator.count(scenario.sites().count(), "site"));
         bed.startNodes(network);
-        HistoryStore store = HistoryStore.inRunFolder(plan.folder().path());
         AudienceCoordinator coordinator = new AudienceCoordinator(
                 bed.platform, loop, bed.runnerAddress, scenario, bed.shares().size(), store, audience);
         try (OperatorClient observer = new OperatorClient(bed.profile());
@@ -156,7 +167,24 @@ public final class Run implements AutoCloseable {
             bed.children.close();
         }
         narrator.say("Checking the promises");
-        return RunOutcome.of(plan.folder().path(), scenario, video);
+        History history = History.open(store);
+        collectResults(history);
+        return RunOutcome.of(history, plan.folder().path(), scenario, video);
+    }
+
+    private void collectResults(History history) {
+        RunPlan.Spread spread = plan.spread();
+        Map<String, SiteSet> hosts = spread == null ? Map.of() : bed.sitesElsewhere(spread.machines());
+        if (spread != null && !hosts.isEmpty()) {
+            Address listen = spread.machines().resultsAddress();
+            awaitResults("the site hosts' verdicts", ResultCollector.start(bed.platform, listen, hosts, history.runEvents(), store));
+        }
+    }
+
+    private void awaitResults(String what, CompletableFuture<Void> results) {
+        nextProgressUs = Long.MAX_VALUE;
+        await(what, ResultCollector.LIMIT_S, results::isDone);
+        OperatorClient.await(results);
     }
 
     private void seatAudience() {

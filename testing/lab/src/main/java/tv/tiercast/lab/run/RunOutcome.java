@@ -25,8 +25,7 @@ public record RunOutcome(
         TimeTable times,
         @Nullable PictureReport pictures) {
     /** Also writes {@code summary.json} into the folder. */
-    static RunOutcome of(Path runFolder, Scenario scenario, @Nullable VideoNetwork video) {
-        History history = History.open(HistoryStore.inRunFolder(runFolder));
+    static RunOutcome of(History history, Path runFolder, Scenario scenario, @Nullable VideoNetwork video) {
         Verdict verdict = Checker.check(history);
         Summary summary = Summary.of(history, verdict.counts());
         List<MachineLog> machines = history.runEvents().stream()

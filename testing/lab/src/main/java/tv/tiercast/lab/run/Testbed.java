@@ -1,5 +1,6 @@
 package tv.tiercast.lab.run;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.nio.file.Path;
@@ -146,6 +147,16 @@ final class Testbed implements AutoCloseable {
         return fleet.linksToAController();
     }
 
+    /** The sites whose history lies on each machine but the runner. */
+    Map<String, SiteSet> sitesElsewhere(Machines machines) {
+        return layout.hosts().stream()
+                .filter(host -> !machines.siteHosts().get(host.index()).equals(machines.runner()))
+                .collect(Collectors.toMap(
+                        host -> machines.siteHosts().get(host.index()),
+                        Layout.Host::sites,
+                        (some, more) -> SiteSet.of(IntStream.concat(some.stream(), more.stream()))));
+    }
+
     /** The hosts whose viewers each process plays. */
     List<List<Layout.Host>> shares() {
         boolean perHost = plan.spread() != null || plan.sizing().viewersPerHost();
@@ -176,9 +187,7 @@ final class Testbed implements AutoCloseable {
                 "--ticket-keys=" + keysFolder.resolve(MasterKeys.FILE_NAME),
                 "--runner=" + runnerAddress,
                 "--threads=" + plan.sizing().lanes() * share.size()));
-        if (plan.spread() == null) {
-            command.add("--out=" + plan.folder().path());
-        }
+        command.add("--out=" + plan.folder().path());
         for (Layout.Host host : share) {
             List<Layout.Lane> lanes = host.agents().get(0).lanes();
             for (int i = 0; i < lanes.size(); i++) {

@@ -1,5 +1,9 @@
 package tv.tiercast.lab.summary;
 
+import com.google.common.primitives.Longs;
+import tv.tiercast.lab.summary.wire.PartFigures;
+import com.google.protobuf.ByteString;
+import com.google.common.collect.Maps;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.HashMap;
@@ -67,18 +71,31 @@ final class Figures {
 
         int unfittedSites;
 
-        void add(Cut other) {
-            timeToFit.add(other.timeToFit);
-            timeToFitFailed.add(other.timeToFitFailed);
-            timeToFitByLink.add(other.timeToFitByLink);
-            timeToFitByOperator.add(other.timeToFitByOperator);
-            overBudget.add(other.overBudget);
-            overBudgetByLink.add(other.overBudgetByLink);
-            overBudgetByOperator.add(other.overBudgetByOperator);
-            overBudgetDisconnected.add(other.overBudgetDisconnected);
-            sites += other.sites;
-            failedSites += other.failedSites;
-            unfittedSites += other.unfittedSites;
+        PartFigures.Cut.Builder toMessage() {
+            return PartFigures.Cut.newBuilder()
+                    .putAllWaits(Maps.transformValues(waits(), Waits::encode))
+                    .setSites(sites)
+                    .setFailedSites(failedSites)
+                    .setUnfittedSites(unfittedSites);
+        }
+
+        void add(PartFigures.CutOrBuilder other) {
+            waits().forEach((name, sum) -> sum.add(other.getWaitsOrDefault(name, ByteString.EMPTY)));
+            sites += other.getSites();
+            failedSites += other.getFailedSites();
+            unfittedSites += other.getUnfittedSites();
+        }
+
+        private Map<String, Waits> waits() {
+            return Map.of(
+                    "time_to_fit", timeToFit,
+                    "time_to_fit_failed", timeToFitFailed,
+                    "time_to_fit_by_link", timeToFitByLink,
+                    "time_to_fit_by_operator", timeToFitByOperator,
+                    "over_budget", overBudget,
+                    "over_budget_by_link", overBudgetByLink,
+                    "over_budget_by_operator", overBudgetByOperator,
+                    "over_budget_disconnected", overBudgetDisconnected);
         }
     }
 
@@ -86,7 +103,7 @@ final class Figures {
         return cutsByDueUs.computeIfAbsent(dueUs, unused -> new Cut());
     }
 
-    void add(Tally tally) {
+    private void add(Tally tally) {
         for (int rank = 0; rank < Math.min(Priorities.COUNT, tally.getViewerSecondsCount()); rank++) {
             secondsByRank[rank] += tally.getViewerSeconds(rank);
         }
@@ -118,29 +135,42 @@ final class Figures {
         return allJoinedUs > firstWelcomeUs ? allJoinedUs - firstWelcomeUs : 0;
     }
 
-    /** Adds what a replay found. Tallies are added one by one instead. */
-    void addReplayed(Figures other) {
-        tune.add(other.tune);
-        tuneUnprovoked.add(other.tuneUnprovoked);
-        tuneWithoutFault.add(other.tuneWithoutFault);
-        tuneWithFault.add(other.tuneWithFault);
-        tuneAgentLost.add(other.tuneAgentLost);
-        refusal.add(other.refusal);
-        recovery.add(other.recovery);
-        other.cutsByDueUs.forEach((dueUs, cut) -> cutAt(dueUs).add(cut));
+    /** What a replay found, without the part's tally. */
+    PartFigures.Builder toMessage() {
+        PartFigures.Builder part = PartFigures.newBuilder().putAllWaits(Maps.transformValues(replayedWaits(), Waits::encode)).addAllAskedByRank(Longs.asList(askedByRank)).setAdmitted(admitted).setPending(pending).setUnprovokedTakeovers(unprovokedTakeovers).setUnfinishedRecoveries(unfinishedRecoveries).setFallbackSites(fallbackSites).setFallbackViewers(fallbackViewers).setMoves(moves).setReversals(reversals).setSites(sites).setUplinkKbit(uplinkKbit);
+        cutsByDueUs.forEach((dueUs, cut) -> part.addCuts(cut.toMessage().setDueUs(dueUs)));
+        refused.forEachEntry((kind, count) -> part.addRefusedBuilder().setReason(kind.reason()).setRank(kind.rank()).setCount(count));
+        return part;
+    }
+
+    void add(PartFigures part) {
+        add(part.getTally());
+        replayedWaits().forEach((name, sum) -> sum.add(part.getWaitsOrDefault(name, ByteString.EMPTY)));
+        part.getCutsList().forEach(cut -> cutAt(cut.getDueUs()).add(cut));
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
-            askedByRank[rank] += other.askedByRank[rank];
+            askedByRank[rank] += part.getAskedByRank(rank);
         }
-        refused.addAll(other.refused);
-        unprovokedTakeovers += other.unprovokedTakeovers;
-        admitted += other.admitted;
-        pending += other.pending;
-        unfinishedRecoveries += other.unfinishedRecoveries;
-        fallbackSites += other.fallbackSites;
-        fallbackViewers += other.fallbackViewers;
-        moves += other.moves;
-        reversals += other.reversals;
-        sites += other.sites;
-        uplinkKbit += other.uplinkKbit;
+        part.getRefusedList().forEach(kind -> refused.add(new Refused(kind.getReason(), kind.getRank()), kind.getCount()));
+        admitted += part.getAdmitted();
+        pending += part.getPending();
+        unprovokedTakeovers += part.getUnprovokedTakeovers();
+        unfinishedRecoveries += part.getUnfinishedRecoveries();
+        fallbackSites += part.getFallbackSites();
+        fallbackViewers += part.getFallbackViewers();
+        moves += part.getMoves();
+        reversals += part.getReversals();
+        sites += part.getSites();
+        uplinkKbit += part.getUplinkKbit();
+    }
+
+    private Map<String, Waits> replayedWaits() {
+        return Map.of(
+                "tune", tune,
+                "tune_unprovoked", tuneUnprovoked,
+                "tune_without_fault", tuneWithoutFault,
+                "tune_with_fault", tuneWithFault,
+                "tune_agent_lost", tuneAgentLost,
+                "refusal", refusal,
+                "recovery", recovery);
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.summary;
 
+import tv.tiercast.lab.summary.wire.PartFigures;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import tv.tiercast.checker.history.History;
@@ -9,7 +10,6 @@ import tv.tiercast.lab.table.wire.PartTimes;
 
 /** Replays one part of a history. Parts share nothing that changes, so they run in parallel. */
 final class PartReplay {
-    private final String part;
     private final SummaryFacts run;
     private final PartTimer timer;
     private final Figures figures = new Figures();
@@ -17,28 +17,21 @@ final class PartReplay {
     private Tally tally = Tally.getDefaultInstance();
     private long lastUs = Long.MIN_VALUE;
 
-    private PartReplay(String part, SummaryFacts run) {
-        this.part = part;
+    private PartReplay(SummaryFacts run) {
         this.run = run;
         this.timer = new PartTimer(run.window().getStartUs());
     }
 
-    static PartReplay of(History history, String part, SummaryFacts run) {
-        PartReplay replay = new PartReplay(part, run);
+    static PartFigures of(History history, String part, SummaryFacts run) {
+        PartReplay replay = new PartReplay(run);
         history.readPart(part, replay::accept);
         long endUs = Math.max(replay.lastUs, run.window().getEndUs());
         replay.sites.values().forEach(site -> site.finish(endUs));
-        replay.sites.clear();
-        return replay;
-    }
-
-    void addTo(Figures total) {
-        total.addReplayed(figures);
-        total.add(tally);
-    }
-
-    PartTimes times() {
-        return timer.finish(part, figures, tally);
+        return replay.figures
+                .toMessage()
+                .setTally(replay.tally)
+                .setTimes(replay.timer.finish(part, replay.figures, replay.tally))
+                .build();
     }
 
     private void accept(SiteEvent event) {

@@ -1,5 +1,7 @@
 package tv.tiercast.lab.summary;
 
+import tv.tiercast.lab.summary.wire.PartFigures;
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,6 +18,9 @@ import tv.tiercast.protocol.ledger.Reason;
 
 /** A run's figures, worked out from its history alone. docs/summary.md defines each key. */
 public final class Summary {
+    /** In a history's folder, the figures of the parts that lie on other machines. */
+    public static final String FIGURES_FILE = "elsewhere.figures";
+
     private static final double SECONDS_PER_HOUR = 3_600;
 
     private final ObjectNode json = JsonNodeFactory.instance.objectNode();
@@ -25,11 +30,10 @@ public final class Summary {
 
     private Summary(History history, Map<String, Long> violations) {
         run = SummaryFacts.of(history);
-        List<PartReplay> parts = history.parts().parallelStream()
-                .map(part -> PartReplay.of(history, part, run))
-                .toList();
-        parts.forEach(part -> part.addTo(figures));
-        partTimes = parts.parallelStream().map(PartReplay::times).toList();
+        List<PartFigures> parts = new ArrayList<>(measureParts(history));
+        parts.addAll(history.ofAbsentParts(FIGURES_FILE, PartFigures.parser(), part -> part.getTimes().getPart()));
+        parts.forEach(figures::add);
+        partTimes = parts.stream().map(PartFigures::getTimes).toList();
         json.put("name", history.header().getName());
         json.put("seed", history.header().getSeed());
         json.put("duration_s", round(run.durationS(), 3));
@@ -52,6 +56,12 @@ public final class Summary {
         return new Summary(history, violations);
     }
 
+    /** For a machine that holds only some of a run's parts. {@link #of} adds the figures up, from {@link #FIGURES_FILE}. */
+    public static List<PartFigures> measureParts(History history) {
+        SummaryFacts run = SummaryFacts.of(history);
+        return history.parts().parallelStream().map(part -> PartReplay.of(history, part, run)).toList();
+    }
+
     public ObjectNode toJson() {
         return json.deepCopy();
     }
@@ -67,7 +77,7 @@ public final class Summary {
 
     private void putCuts() {
         Figures.Cut all = new Figures.Cut();
-        figures.cutsByDueUs.values().forEach(all::add);
+        figures.cutsByDueUs.values().forEach(cut -> all.add(cut.toMessage()));
         putWaits(json, "time_to_fit_ms", all.timeToFit, false);
         putWaits(json, "time_to_fit_failed_ms", all.timeToFitFailed, false);
         ObjectNode bySource = json.putObject("time_to_fit_by_source_ms");
