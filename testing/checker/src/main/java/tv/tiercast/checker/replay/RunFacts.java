@@ -30,7 +30,6 @@ public final class RunFacts {
     private final Map<Integer, StoredLog> logs = new HashMap<>();
     private final Map<Integer, RunEvent> ledgers = new HashMap<>();
     private final NavigableMap<Long, Catalog> laterCatalogs = new TreeMap<>();
-    private final NavigableMap<Long, List<Catalog>> catalogsSince = new TreeMap<>();
     private final Map<Long, Catalog> byVersion = new HashMap<>();
     private final Map<ViewerStop, Long> stopsUs = new HashMap<>();
     private int faults;
@@ -70,12 +69,6 @@ public final class RunFacts {
                 default -> {}
             }
         }
-        List<Catalog> asked = new ArrayList<>(List.of(catalog));
-        catalogsSince.put(Long.MIN_VALUE, List.copyOf(asked));
-        laterCatalogs.forEach((atUs, later) -> {
-            asked.add(later);
-            catalogsSince.put(atUs, List.copyOf(asked));
-        });
     }
 
     public Set<Integer> sites() {
@@ -140,7 +133,7 @@ public final class RunFacts {
 
     /** The first catalog, and each that the operator had asked for by then. */
     List<Catalog> catalogsBy(long atUs) {
-        return requireNonNull(catalogsSince.floorEntry(atUs)).getValue();
+        return laterCatalogs.isEmpty() ? List.of(catalog) : Stream.concat(Stream.of(catalog), laterCatalogs.headMap(atUs, true).values().stream()).toList();
     }
 
     private void allowBases(NetworkConfig network) {
