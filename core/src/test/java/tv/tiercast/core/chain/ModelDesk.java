@@ -1,12 +1,9 @@
 package tv.tiercast.core.chain;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.ledger.RecentRefusals;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -16,7 +13,6 @@ final class ModelDesk {
 
     private final ModelSite site;
     private final List<Queued> queue = new ArrayList<>();
-    private final Map<Request, Long> firstShownIn = new HashMap<>();
     private long lastSeq;
 
     ModelDesk(ModelSite site) {
@@ -37,7 +33,6 @@ final class ModelDesk {
     /** Viewers ask again, and the new ledger then says what became of their requests. */
     void onOpened() {
         queue.clear();
-        firstShownIn.clear();
     }
 
     void onDelivered(Ledger delivered) {
@@ -58,13 +53,8 @@ final class ModelDesk {
         if (slot != Ledger.NONE
                 ? delivered.requestKey(slot) == request.key
                 : delivered.departures().keyOf(viewer.id) == request.key) {
-            if (slot == Ledger.NONE
-                    || agent.steward.admittedVersion() >= firstShownIn.merge(request, delivered.version(), Math::min)) {
-                viewer.hear(delivered);
-                site.answer(request, true);
-            }
-        } else if (RecentRefusals.isWithdrawal(refusal)) {
-            site.withdraw(request);
+            viewer.hear(delivered);
+            site.answer(request, true);
         } else if (refusal != null) {
             site.answer(request, false);
         } else if (agent.surroundings().cutOff() && (queued == null || agent.mayRefuse(queued.message.getSeq()))) {

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.linux.BridgeView;
 import tv.tiercast.forwarder.linux.PacketRing;
 import tv.tiercast.forwarder.linux.QueueDrops;
-import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.relay.box.IgmpRecord;
@@ -78,7 +78,7 @@ public final class BridgeLines implements LinePorts {
     }
 
     @Override
-    public void tapUplink(MulticastSwitch.Tap tap) {
+    public void tapUplink(Uplink.Tap tap) {
         ring.showTo(tap);
     }
 
