@@ -1,9 +1,9 @@
 package tv.tiercast.cli.lab;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -70,17 +70,22 @@ class AcrossMachinesIT {
             createKeys(tiercast, port);
             Distribution.Command host = start(tiercast, SITES, CONTROLLERS, port);
 
-            JsonNode summary = start(tiercast, CONTROLLERS, CONTROLLERS, port).ends(0).json();
+            JsonNode summary =
+                    start(tiercast, CONTROLLERS, CONTROLLERS, port).ends(0).json();
             host.ends(0);
 
             assertThat(summary.at("/time_to_fit_ms/n").asInt()).isPositive();
-            assertThat(summary.at("/where_the_time_goes/phases/1/last_because").has(SITES)).isTrue();
-            ObjectNode addedUp = (ObjectNode) tiercast.run("check", CONTROLLERS, "--json").json();
+            assertThat(summary.at("/where_the_time_goes/phases/1/last_because").has(SITES))
+                    .isTrue();
+            ObjectNode addedUp =
+                    (ObjectNode) tiercast.run("check", CONTROLLERS, "--json").json();
             assertThat(addedUp.at("/traffic/ledgers_compared").asInt()).isEqualTo(2);
             assertThat(addedUp.get("parts_judged_elsewhere").asInt()).isEqualTo(1);
             String part = "history/part-viewers-0-0.history";
-            Files.copy(home.resolve(SITES).resolve(part), home.resolve(CONTROLLERS).resolve(part));
-            assertThat(tiercast.run("check", CONTROLLERS, "--json").json()).isEqualTo(addedUp.put("parts_judged_elsewhere", 0));
+            Files.copy(
+                    home.resolve(SITES).resolve(part), home.resolve(CONTROLLERS).resolve(part));
+            assertThat(tiercast.run("check", CONTROLLERS, "--json").json())
+                    .isEqualTo(addedUp.put("parts_judged_elsewhere", 0));
         }
     }
 
@@ -94,7 +99,8 @@ class AcrossMachinesIT {
                 "--controller=" + CONTROLLERS + ":" + (port + 7));
     }
 
-    private static Distribution.Command start(Distribution tiercast, String self, String runner, int port) throws Exception {
+    private static Distribution.Command start(Distribution tiercast, String self, String runner, int port)
+            throws Exception {
         return tiercast.start(
                 "run",
                 "storm.yaml",

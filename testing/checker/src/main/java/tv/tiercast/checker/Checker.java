@@ -1,11 +1,11 @@
 package tv.tiercast.checker;
 
-import tv.tiercast.checker.history.PartVerdict;
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.history.PartVerdict;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Findings;
 import tv.tiercast.checker.replay.RunFacts;

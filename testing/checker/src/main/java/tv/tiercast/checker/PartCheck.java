@@ -1,9 +1,9 @@
 package tv.tiercast.checker;
 
-import tv.tiercast.checker.history.PartVerdict;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.stream.IntStream;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.history.PartVerdict;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.replay.Findings;
 import tv.tiercast.checker.replay.ForwarderClock;
@@ -53,6 +53,9 @@ final class PartCheck {
             replay.end(endUs[0]);
             traffic.add(replay.site(), history.window(), endUs[0]);
         }
-        return findings.toMessage().setPart(part).setCoverage(traffic.toMessage()).build();
+        return findings.toMessage()
+                .setPart(part)
+                .setCoverage(traffic.toMessage())
+                .build();
     }
 }

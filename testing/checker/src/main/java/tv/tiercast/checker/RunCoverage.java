@@ -1,9 +1,9 @@
 package tv.tiercast.checker;
 
-import tv.tiercast.checker.history.PartVerdict;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.PartVerdict;
 import tv.tiercast.checker.history.Tally;
 import tv.tiercast.checker.history.UnreadReports;
 import tv.tiercast.checker.history.Window;
@@ -153,7 +153,23 @@ public final class RunCoverage {
     }
 
     PartVerdict.Coverage toMessage() {
-        return PartVerdict.Coverage.newBuilder().setServedSites(servedSites).setComparedLedgers(comparedLedgers).setDarkSites(darkSites).setViewers(viewers).setAdmitted(admitted).setRefused(refused).setShed(shed).setUnsettled(unsettled).setStranded(stranded).setAnsweredLate(answeredLate).setOverstayed(overstayed).setViewerSeconds(viewerSeconds).setReports(reports).setDropped(dropped).setWorstLagUs(worstLagUs).build();
+        return PartVerdict.Coverage.newBuilder()
+                .setServedSites(servedSites)
+                .setComparedLedgers(comparedLedgers)
+                .setDarkSites(darkSites)
+                .setViewers(viewers)
+                .setAdmitted(admitted)
+                .setRefused(refused)
+                .setShed(shed)
+                .setUnsettled(unsettled)
+                .setStranded(stranded)
+                .setAnsweredLate(answeredLate)
+                .setOverstayed(overstayed)
+                .setViewerSeconds(viewerSeconds)
+                .setReports(reports)
+                .setDropped(dropped)
+                .setWorstLagUs(worstLagUs)
+                .build();
     }
 
     void add(PartVerdict.Coverage part) {

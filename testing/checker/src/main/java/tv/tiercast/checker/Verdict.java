@@ -122,7 +122,9 @@ public final class Verdict {
                     traffic.worstLagUs() / 1e6));
         }
         if (partsElsewhere > 0) {
-            text.append("The site hosts judged ").append(partsElsewhere).append(" of the history's parts, and keep them.\n");
+            text.append("The site hosts judged ")
+                    .append(partsElsewhere)
+                    .append(" of the history's parts, and keep them.\n");
         }
         doubts.forEach(doubt -> text.append("Not a pass: ").append(doubt).append(".\n"));
         if (doubts.isEmpty()) {

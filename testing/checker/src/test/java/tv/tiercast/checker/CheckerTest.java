@@ -1,9 +1,5 @@
 package tv.tiercast.checker;
 
-import tv.tiercast.checker.history.PartVerdict;
-import tv.tiercast.checker.history.HistoryWriter;
-import tv.tiercast.checker.history.HistoryStore;
-import tv.tiercast.checker.history.History;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.checker.Story.holds;
 import static tv.tiercast.checker.Story.twoViewers;
@@ -19,6 +15,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.DeclarationAnswered;
 import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.checker.history.HistoryWriter;
+import tv.tiercast.checker.history.PartVerdict;
 import tv.tiercast.checker.history.RequestSent;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;

@@ -1,6 +1,5 @@
 package tv.tiercast.checker.history;
 
-import java.util.function.Function;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import tv.tiercast.runtime.BadInputException;
 
 /** A recorded run. The runner's events are held in memory; parts are streamed, in parallel if wished. */
@@ -50,7 +50,10 @@ public final class History {
     public static History open(HistoryStore store) {
         List<RunEvent> events = new ArrayList<>();
         read(store, RUN_FILE, RunEvent.parser(), events::add);
-        return new History(store, events, namesIn(store).stream().filter(History::isPartFile).toList());
+        return new History(
+                store,
+                events,
+                namesIn(store).stream().filter(History::isPartFile).toList());
     }
 
     public static String fileOfPart(String part) {

@@ -59,7 +59,8 @@ final class RequestOrders {
 
     /** Whether some order leaves this viewer's room alone. Ask only if {@link #sparesAll} is false. */
     boolean canSpare(ReplayedViewer viewer, Ceiling ceiling) {
-        if (viewer.committed().isParked() || requests.stream().anyMatch(request -> request.viewer().equals(viewer))) {
+        if (viewer.committed().isParked()
+                || requests.stream().anyMatch(request -> request.viewer().equals(viewer))) {
             return true;
         }
         int priority = state.occupancy().priorityOf(viewer);
@@ -78,10 +79,14 @@ final class RequestOrders {
     private boolean leavesRoom(ReplayedViewer viewer, Ceiling ceiling, int done, int next) {
         int claimedKbps = (int) state.occupancy().without(notIn(done), () -> claimedKbps(viewer, ceiling));
         return claimedKbps == 0
-                || state.occupancy().without(
-                        notIn(done | 1 << next),
-                        () -> state.hasUplinkFor(viewer, ceiling.atMost(claimedKbps), state.squeezeFor(viewer)) ? 1 : 0)
-                    == 1;
+                || state.occupancy()
+                                .without(
+                                        notIn(done | 1 << next),
+                                        () -> state.hasUplinkFor(
+                                                        viewer, ceiling.atMost(claimedKbps), state.squeezeFor(viewer))
+                                                ? 1
+                                                : 0)
+                        == 1;
     }
 
     /** Room that the record's own moves have made for its requests was never the viewer's. What a weak link frees is. */
@@ -121,7 +126,8 @@ final class RequestOrders {
     private long costKbps(int done, Squeeze squeeze) {
         return costsKbps.computeIfAbsent(
                 done * Squeeze.COUNT + squeeze.index(),
-                unused -> state.occupancy().without(notIn(done), () -> state.occupancy().costKbps(squeeze)));
+                unused -> state.occupancy()
+                        .without(notIn(done), () -> state.occupancy().costKbps(squeeze)));
     }
 
     private List<Placement> notIn(int done) {

@@ -1,10 +1,10 @@
 package tv.tiercast.checker.priority;
 
-import tv.tiercast.checker.replay.Place;
-import java.util.HashMap;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.ReplayedViewer;
 
 /** The viewers who are passed over, and for how long each has been so without a break. */
@@ -72,7 +72,13 @@ final class Waiting {
             wait.follow(state.budgetKbps());
             while (!wait.rooms.isEmpty()) {
                 Place place = viewer.committed();
-                Need need = new Need(place.channel(), place.kbps(), viewer.device(), viewer.priority(), wait.tierKbps, wait.rooms.getFirst().budgetKbps);
+                Need need = new Need(
+                        place.channel(),
+                        place.kbps(),
+                        viewer.device(),
+                        viewer.priority(),
+                        wait.tierKbps,
+                        wait.rooms.getFirst().budgetKbps);
                 if (hasRoom.computeIfAbsent(need, first -> fits(need, viewer, state))) {
                     samples.putIfAbsent(need, viewer);
                     break;
@@ -88,7 +94,8 @@ final class Waiting {
     }
 
     private static boolean fits(Need need, ReplayedViewer viewer, PassedOver state) {
-        return state.lessKbps(state.budgetKbps() - need.budgetKbps).fits(viewer, need.tierKbps, state.squeezeFor(viewer));
+        return state.lessKbps(state.budgetKbps() - need.budgetKbps)
+                .fits(viewer, need.tierKbps, state.squeezeFor(viewer));
     }
 
     /** The viewer has another place in the ledger, and waits on. */

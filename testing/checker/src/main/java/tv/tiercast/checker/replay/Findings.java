@@ -1,10 +1,10 @@
 package tv.tiercast.checker.replay;
 
-import tv.tiercast.checker.history.PartVerdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import tv.tiercast.checker.history.PartVerdict;
 
 /** The violations found, and how many cases were judged. One thread fills it. */
 public final class Findings {

@@ -1,7 +1,5 @@
 package tv.tiercast.checker.replay;
 
-import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,7 +131,10 @@ public final class RunFacts {
 
     /** The first catalog, and each that the operator had asked for by then. */
     List<Catalog> catalogsBy(long atUs) {
-        return laterCatalogs.isEmpty() ? List.of(catalog) : Stream.concat(Stream.of(catalog), laterCatalogs.headMap(atUs, true).values().stream()).toList();
+        return laterCatalogs.isEmpty()
+                ? List.of(catalog)
+                : Stream.concat(Stream.of(catalog), laterCatalogs.headMap(atUs, true).values().stream())
+                        .toList();
     }
 
     private void allowBases(NetworkConfig network) {

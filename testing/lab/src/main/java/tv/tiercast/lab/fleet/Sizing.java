@@ -1,10 +1,10 @@
 package tv.tiercast.lab.fleet;
 
-import tv.tiercast.lab.population.Population;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.lab.conduct.Node;
+import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.runtime.BadInputException;
 
@@ -74,7 +74,8 @@ public record Sizing(
     }
 
     public Sizing withSharedLinks() {
-        return new Sizing(hosts, lanes, shards, controllers, controllerCores, spread, viewers, hostViewers, sites, false);
+        return new Sizing(
+                hosts, lanes, shards, controllers, controllerCores, spread, viewers, hostViewers, sites, false);
     }
 
     /** A small fleet's viewers share one process. */

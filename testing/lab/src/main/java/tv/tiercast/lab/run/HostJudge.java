@@ -1,9 +1,9 @@
 package tv.tiercast.lab.run;
 
-import java.util.concurrent.TimeUnit;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import tv.tiercast.checker.Checker;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
@@ -50,7 +50,8 @@ final class HostJudge implements LinkHandler {
         Redialer dialer = new Redialer(platform.network(), runner, loop, RUNNER_SILENCE_MS, judge);
         loop.schedule(ANSWER_WITHIN_S, TimeUnit.SECONDS, () -> {
             if (dialer.link() == null && !judge.judged) {
-                judge.delivered.completeExceptionally(new OperationFailedException("the runner at " + runner + " does not answer"));
+                judge.delivered.completeExceptionally(
+                        new OperationFailedException("the runner at " + runner + " does not answer"));
             }
         });
         return judge.delivered.whenComplete((none, failure) -> loop.execute(dialer::close));

@@ -1,7 +1,7 @@
 package tv.tiercast.lab.run;
 
-import com.google.protobuf.MessageLite;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +50,11 @@ final class ResultCollector implements LinkHandler {
 
     /** Completes when every host's results are in the store, and fails if one goes away. */
     static CompletableFuture<Void> start(
-            Platform platform, Address listen, Map<String, SiteSet> sitesByHost, List<RunEvent> events, HistoryStore store) {
+            Platform platform,
+            Address listen,
+            Map<String, SiteSet> sitesByHost,
+            List<RunEvent> events,
+            HistoryStore store) {
         ResultCollector collector = new ResultCollector(sitesByHost, events, store);
         Loop loop = platform.newLoop("results");
         platform.network().listen(listen, () -> loop, collector);

@@ -1,10 +1,5 @@
 package tv.tiercast.lab.run;
 
-import tv.tiercast.runtime.SiteSet;
-import tv.tiercast.runtime.Address;
-import tv.tiercast.lab.fleet.Machines;
-import tv.tiercast.checker.history.History;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -12,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -19,6 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.client.ClientProfile;
 import tv.tiercast.api.client.OperatorClient;
+import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.history.HistoryWriter;
 import tv.tiercast.checker.history.RunEvent;
@@ -30,13 +27,16 @@ import tv.tiercast.lab.conduct.Conductor;
 import tv.tiercast.lab.conduct.RunLog;
 import tv.tiercast.lab.fleet.Child;
 import tv.tiercast.lab.fleet.CpuTimeline;
+import tv.tiercast.lab.fleet.Machines;
 import tv.tiercast.lab.fleet.UsageMeter;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.lab.video.VideoNetwork;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.SiteSet;
 
 /** A scenario on real processes: start the cluster, seat the audience, play, settle, judge. */
 public final class Run implements AutoCloseable {
@@ -177,7 +177,9 @@ public final class Run implements AutoCloseable {
         Map<String, SiteSet> hosts = spread == null ? Map.of() : bed.sitesElsewhere(spread.machines());
         if (spread != null && !hosts.isEmpty()) {
             Address listen = spread.machines().resultsAddress();
-            awaitResults("the site hosts' verdicts", ResultCollector.start(bed.platform, listen, hosts, history.runEvents(), store));
+            awaitResults(
+                    "the site hosts' verdicts",
+                    ResultCollector.start(bed.platform, listen, hosts, history.runEvents(), store));
         }
     }
 

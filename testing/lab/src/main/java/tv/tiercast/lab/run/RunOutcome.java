@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.Checker;
 import tv.tiercast.checker.Verdict;
 import tv.tiercast.checker.history.History;
-import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.history.MachineLog;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.lab.summary.Summary;

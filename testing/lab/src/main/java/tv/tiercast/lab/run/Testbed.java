@@ -1,6 +1,5 @@
 package tv.tiercast.lab.run;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.client.ClientProfile;

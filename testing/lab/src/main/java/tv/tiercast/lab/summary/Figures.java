@@ -1,17 +1,17 @@
 package tv.tiercast.lab.summary;
 
-import com.google.common.primitives.Longs;
-import tv.tiercast.lab.summary.wire.PartFigures;
-import com.google.protobuf.ByteString;
-import com.google.common.collect.Maps;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import tv.tiercast.checker.history.Tally;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.lab.summary.wire.PartFigures;
 import tv.tiercast.protocol.ledger.Reason;
 
 /** The sums and distributions behind a summary. Each part of a history fills one, and they are added up. */
@@ -137,9 +137,24 @@ final class Figures {
 
     /** What a replay found, without the part's tally. */
     PartFigures.Builder toMessage() {
-        PartFigures.Builder part = PartFigures.newBuilder().putAllWaits(Maps.transformValues(replayedWaits(), Waits::encode)).addAllAskedByRank(Longs.asList(askedByRank)).setAdmitted(admitted).setPending(pending).setUnprovokedTakeovers(unprovokedTakeovers).setUnfinishedRecoveries(unfinishedRecoveries).setFallbackSites(fallbackSites).setFallbackViewers(fallbackViewers).setMoves(moves).setReversals(reversals).setSites(sites).setUplinkKbit(uplinkKbit);
+        PartFigures.Builder part = PartFigures.newBuilder()
+                .putAllWaits(Maps.transformValues(replayedWaits(), Waits::encode))
+                .addAllAskedByRank(Longs.asList(askedByRank))
+                .setAdmitted(admitted)
+                .setPending(pending)
+                .setUnprovokedTakeovers(unprovokedTakeovers)
+                .setUnfinishedRecoveries(unfinishedRecoveries)
+                .setFallbackSites(fallbackSites)
+                .setFallbackViewers(fallbackViewers)
+                .setMoves(moves)
+                .setReversals(reversals)
+                .setSites(sites)
+                .setUplinkKbit(uplinkKbit);
         cutsByDueUs.forEach((dueUs, cut) -> part.addCuts(cut.toMessage().setDueUs(dueUs)));
-        refused.forEachEntry((kind, count) -> part.addRefusedBuilder().setReason(kind.reason()).setRank(kind.rank()).setCount(count));
+        refused.forEachEntry((kind, count) -> part.addRefusedBuilder()
+                .setReason(kind.reason())
+                .setRank(kind.rank())
+                .setCount(count));
         return part;
     }
 
@@ -150,7 +165,8 @@ final class Figures {
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
             askedByRank[rank] += part.getAskedByRank(rank);
         }
-        part.getRefusedList().forEach(kind -> refused.add(new Refused(kind.getReason(), kind.getRank()), kind.getCount()));
+        part.getRefusedList()
+                .forEach(kind -> refused.add(new Refused(kind.getReason(), kind.getRank()), kind.getCount()));
         admitted += part.getAdmitted();
         pending += part.getPending();
         unprovokedTakeovers += part.getUnprovokedTakeovers();

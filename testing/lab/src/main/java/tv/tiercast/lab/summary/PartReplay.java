@@ -1,12 +1,11 @@
 package tv.tiercast.lab.summary;
 
-import tv.tiercast.lab.summary.wire.PartFigures;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Tally;
-import tv.tiercast.lab.table.wire.PartTimes;
+import tv.tiercast.lab.summary.wire.PartFigures;
 
 /** Replays one part of a history. Parts share nothing that changes, so they run in parallel. */
 final class PartReplay {

@@ -1,10 +1,9 @@
 package tv.tiercast.lab.summary;
 
-import tv.tiercast.lab.summary.wire.PartFigures;
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.function.Function;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.lab.summary.wire.PartFigures;
 import tv.tiercast.lab.table.wire.PartTimes;
 import tv.tiercast.protocol.ledger.Reason;
 
@@ -31,7 +31,8 @@ public final class Summary {
     private Summary(History history, Map<String, Long> violations) {
         run = SummaryFacts.of(history);
         List<PartFigures> parts = new ArrayList<>(measureParts(history));
-        parts.addAll(history.ofAbsentParts(FIGURES_FILE, PartFigures.parser(), part -> part.getTimes().getPart()));
+        parts.addAll(history.ofAbsentParts(
+                FIGURES_FILE, PartFigures.parser(), part -> part.getTimes().getPart()));
         parts.forEach(figures::add);
         partTimes = parts.stream().map(PartFigures::getTimes).toList();
         json.put("name", history.header().getName());
@@ -59,7 +60,9 @@ public final class Summary {
     /** For a machine that holds only some of a run's parts. {@link #of} adds the figures up, from {@link #FIGURES_FILE}. */
     public static List<PartFigures> measureParts(History history) {
         SummaryFacts run = SummaryFacts.of(history);
-        return history.parts().parallelStream().map(part -> PartReplay.of(history, part, run)).toList();
+        return history.parts().parallelStream()
+                .map(part -> PartReplay.of(history, part, run))
+                .toList();
     }
 
     public ObjectNode toJson() {
