@@ -32,7 +32,7 @@ final class SiteReadings {
     private static final class Source {
         final String name;
         final LinkCapacity reading;
-        /** A monitor's link, or the {@link OwnReading}. Null if the reading is from the disk or the table. */
+        /** A monitor's link, the {@link OwnReading} or the {@link InferredReading}. Null if the reading is from the disk or the table. */
         final @Nullable Object link;
 
         boolean heard;
@@ -42,6 +42,15 @@ final class SiteReadings {
             this.reading = reading;
             this.link = link;
             this.heard = link != null;
+        }
+
+        /** An inferred reading has no monitor that could have stopped, and ends by itself. */
+        boolean isWithdrawable() {
+            return !heard && !isInferred();
+        }
+
+        boolean isInferred() {
+            return name.equals(MonitorReadings.INFERRED);
         }
     }
 
@@ -196,7 +205,7 @@ final class SiteReadings {
     private boolean isForgotten(String monitor) {
         return !monitor.equals(TABLE)
                 && !spoken.containsKey(monitor)
-                && inheritedWallMs != Long.MAX_VALUE
+                && (inheritedWallMs != Long.MAX_VALUE || monitor.equals(MonitorReadings.INFERRED))
                 && !has(monitor);
     }
 
@@ -209,8 +218,20 @@ final class SiteReadings {
         return false;
     }
 
+    /** The lowest under that name. */
+    OptionalLong kbpsOf(String monitor) {
+        OptionalLong lowest = OptionalLong.empty();
+        for (Source source : sources) {
+            if (source.name.equals(monitor) && source.reading.getKbps() <= lowest.orElse(Long.MAX_VALUE)) {
+                lowest = OptionalLong.of(source.reading.getKbps());
+            }
+        }
+        return lowest;
+    }
+
+    /** Whether nothing has read the link itself. */
     boolean isEmpty() {
-        return sources.isEmpty();
+        return sources.stream().allMatch(Source::isInferred);
     }
 
     /** Whether the {@link OwnReading} counted when it was last reviewed, which may have been before a restart. */
@@ -262,14 +283,14 @@ final class SiteReadings {
     void onReading(Object monitor, String name, LinkCapacity reading, long wallMs) {
         OptionalLong before = kbpsOf(lowest());
         boolean withdraws = withdraws(reading);
-        boolean ends = withdraws && sources.stream().anyMatch(source -> !source.heard);
+        boolean ends = withdraws && sources.stream().anyMatch(Source::isWithdrawable);
         long sinceWallMs = sinceWallMs(monitor, reading, wallMs);
         int standing = sources.size();
         boolean news = sources.stream()
                 .noneMatch(source -> source.name.equals(name) && source.reading.getKbps() == reading.getKbps());
         inheritedWallMs = withdraws ? Long.MAX_VALUE : inheritedWallMs;
         sources.removeIf(source -> source.name.equals(TABLE)
-                || (!source.heard && withdraws)
+                || (withdraws && source.isWithdrawable())
                 || (source.name.equals(name) && (!source.heard || source.reading.getRun() == reading.getRun())));
         // The field is unsigned, and the upper half of its range is as good as no limit.
         if (reading.hasKbps() && reading.getKbps() >= 0 && !reading.getWithdraws()) {
@@ -370,7 +391,7 @@ final class SiteReadings {
     /** The monitors whose readings stand, and that are or are not heard. */
     List<String> monitors(boolean heard) {
         return sources.stream()
-                .filter(source -> source.heard == heard)
+                .filter(source -> source.heard == heard && !source.isInferred())
                 .map(source -> source.name)
                 .toList();
     }

@@ -3,6 +3,7 @@ package tv.tiercast.history.follow;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -35,6 +36,9 @@ record BudgetSource(String cause, String words) {
                                 "declared_cut",
                                 "declared by " + declared.getSource() + PlannedBudgets.remark(declared));
             }
+        }
+        if (kbps == recorded.getLinkKbps() && MonitorReadings.isInferred(recorded)) {
+            return new BudgetSource("congestion", "what got through when the uplink lost packets");
         }
         // A monitor may give TV a smaller share of a sound link than the configuration does.
         boolean sound = recorded.hasLinkShare()

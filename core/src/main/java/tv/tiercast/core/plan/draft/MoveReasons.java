@@ -4,7 +4,9 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.solve.Preference;
+import tv.tiercast.protocol.Reasons;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteTiers;
 
 /**
  * Names a move that its viewer did not ask for, from the {@link Seat.Cause} that decided it.
@@ -14,6 +16,25 @@ import tv.tiercast.protocol.ledger.Reason;
  */
 public record MoveReasons(int favouredRank, boolean recovering) {
     Reason of(Seat seat, Ladder ladder, Draft draft) {
+        Reason reason = ofCause(seat, ladder, draft);
+        return reason == Reason.CATALOG ? ofLineup(seat, ladder, draft) : reason;
+    }
+
+    /** A site's lineup also changes with what its forwarder finds, when nobody has touched the configuration. */
+    private static Reason ofLineup(Seat seat, Ladder ladder, Draft draft) {
+        SiteTiers found = draft.lineup.tiers();
+        SiteTiers before = draft.ledger.budget().getTiers();
+        if ((ladder.deadIn(found) & ladder.bitOf(seat.heldKbps)) != 0) {
+            return Reason.TIER_DEAD;
+        }
+        boolean sameStreams = found.getDeadList().equals(before.getDeadList())
+                && found.getChargesList().equals(before.getChargesList());
+        return sameStreams || draft.ledger.configVersion() != draft.lineup.version()
+                ? Reason.CATALOG
+                : Reason.STREAMS_CHANGED;
+    }
+
+    private Reason ofCause(Seat seat, Ladder ladder, Draft draft) {
         Preference wish = seat.wish();
         int held = seat.heldTier();
         if (wish.options() == 0
@@ -73,7 +94,7 @@ public record MoveReasons(int favouredRank, boolean recovering) {
         // With no survey since the last move, it is the groups that have changed. The site may install both moves as
         // one.
         Reason last = ledger.reason(seat.slot);
-        if ((last == Reason.CONSOLIDATION || last == Reason.CATALOG)
+        if ((last == Reason.CONSOLIDATION || Reasons.toldToViewer(last) == Reason.CATALOG)
                 && ledger.number(seat.slot) > draft.links.surveyedVersion()) {
             return Reason.CONSOLIDATION;
         }

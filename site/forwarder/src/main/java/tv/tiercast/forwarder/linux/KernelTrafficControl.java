@@ -87,17 +87,17 @@ final class KernelTrafficControl implements TrafficControl {
         return dump(RTM_GETTFILTER, index, parent, KernelTrafficControl::filter);
     }
 
-    /** Of each interface's top qdisc, by the interface's index. */
-    Map<Integer, QueueDrops.Counts> queueCounts() {
-        Map<Integer, QueueDrops.Counts> counts = new HashMap<>();
+    /** By the interface's index, over all its qdiscs. A parent misses it when its child drops a part of a batch. */
+    Map<Integer, Integer> droppedPackets() {
+        Map<Integer, Integer> counts = new HashMap<>();
         netlink.request(RTM_GETQDISC, Netlink.DUMP).put(new byte[HEADER_BYTES]);
         netlink.send(answer -> {
             ByteBuffer statistics = new NetlinkAttributes(answer)
                     .after(HEADER_BYTES)
                     .get(STATISTICS)
                     .bytes();
-            if (Entry.of(answer).parent == ROOT && statistics.limit() > 0) {
-                counts.put(answer.getInt(4), new QueueDrops.Counts(statistics.getInt(8), statistics.getInt(12)));
+            if (statistics.limit() > 0) {
+                counts.merge(answer.getInt(4), statistics.getInt(12), Integer::sum);
             }
         });
         return counts;

@@ -16,6 +16,7 @@ import tv.tiercast.protocol.forwarder.LeftOut;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.forwarder.SavedSkews;
+import tv.tiercast.protocol.forwarder.UplinkPath;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.vitals.Concern;
@@ -144,6 +145,14 @@ public interface DataPlane {
 
     /** A simulation's loss, which a plane that sees real packets ignores. */
     default void assumeLoss(MeasuredLoss loss) {}
+
+    /** What has arrived in the last 100 ms. It is called after each {@link #takeLoss}. */
+    default Arrivals arrivals(long nowUs) {
+        return Arrivals.NONE;
+    }
+
+    /** A simulation's uplink, which a plane that sees real packets ignores. */
+    default void assumePath(UplinkPath path) {}
 
     /** Gives each channel's tiers, rising, as far as the forwarder knows them. */
     default void readCatalog(IntFunction<List<Feed>> tiersOfChannel) {}

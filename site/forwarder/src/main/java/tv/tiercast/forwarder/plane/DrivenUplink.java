@@ -135,6 +135,10 @@ final class DrivenUplink {
         return host.takeLoss();
     }
 
+    Arrivals arrivals() {
+        return host.arrivals();
+    }
+
     List<String> faults() {
         return faults;
     }

@@ -110,8 +110,8 @@ public final class BridgeLines implements LinePorts {
         // The group names the sender, so that every relay is the same one to a box.
         DatagramPacker packer =
                 new DatagramPacker(address.rtp(), address.address().group(), rtpNumbers);
-        return new LineStream(
-                () -> new LineSocket(index, address.address()), packer, lineKbps, () -> queues.lossPpm(index), scratch);
+        StreamDrops drops = new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index), scratch);
+        return new LineStream(() -> new LineSocket(index, address.address()), packer, lineKbps, drops, scratch);
     }
 
     @Override
