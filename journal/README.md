@@ -232,6 +232,7 @@ Read these first. They shaped the product most.
 - [judging-the-checks](judging-the-checks.md): A second reader's verdict on each check that could not fail, or had been changed.
 - [the-labs-cost](the-labs-cost.md): What the lab's viewers cost, and when a run is no measurement.
 - [a-link-for-each-site](a-link-for-each-site.md): How the lab gives the controllers a real fleet's 6,000 links without a thread for each.
+- [judging-where-the-history-lies](judging-where-the-history-lies.md): Site hosts judge their own parts, and the costly rules look only at what a record can change.
 
 ## Bugs
 
