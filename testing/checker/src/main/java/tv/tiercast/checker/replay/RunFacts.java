@@ -130,8 +130,11 @@ public final class RunFacts {
     }
 
     /** The first catalog, and each that the operator had asked for by then. */
-    public Stream<Catalog> catalogsBy(long atUs) {
-        return Stream.concat(Stream.of(catalog), laterCatalogs.headMap(atUs, true).values().stream());
+    List<Catalog> catalogsBy(long atUs) {
+        return laterCatalogs.isEmpty()
+                ? List.of(catalog)
+                : Stream.concat(Stream.of(catalog), laterCatalogs.headMap(atUs, true).values().stream())
+                        .toList();
     }
 
     private void allowBases(NetworkConfig network) {
