@@ -6,7 +6,7 @@
 
 **Fix.** A call is sent no earlier than its connection's opening or last answer. The API passes that age to the replicas, and each compares it with when it first heard the source's newest declaration. Both spans are on one monotonic clock each. If the call may be the older, and would raise, withdraw, shorten or replan that declaration, it is `superseded`. Readings are treated alike.
 
-A caller that waits for each answer, on one connection or on new ones, is never in doubt, since its last call was heard before it was answered.
+A caller that waits for each answer, on one connection or on new ones, is never in doubt, since the leader heard its last call before that was answered. The first version let any replica voice the doubt. By reading, a follower that runs late could then have superseded a plain caller, so it now leaves that answer to the leader.
 
 | Option | Why not |
 |---|---|

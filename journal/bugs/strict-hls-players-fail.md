@@ -13,4 +13,4 @@
 
 **What stays.** A playlist that a second relay has taken over begins with one segment, since its player is running. A master playlist names no `CODECS`, which are not known before the first key frame. Dates and numbers were added together, so we do not know which of them hls.js needed.
 
-**Tests.** In `PhonesTest`: `aFirstPlaylistHasThreeSegmentsAndOneAfterAnOutageSaysThatItsTimesAreNew`, `aSegmentOutlastsItsPlaylistByThatPlaylistsLength` and `segmentsGoOnWhileThePicturesPauseAndRadioHasNone`.
+**Tests.** `HlsOutletTest`, and in `PhonesTest`: `aFirstPlaylistHasThreeSegmentsAndOneAfterAnOutageSaysThatItsTimesAreNew`, `aSegmentOutlastsItsPlaylistByThatPlaylistsLength` and `segmentsGoOnWhileThePicturesPauseAndRadioHasNone`.

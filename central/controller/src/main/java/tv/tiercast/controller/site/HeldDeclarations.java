@@ -128,7 +128,10 @@ final class HeldDeclarations {
         }
         held.removeIf(one -> {
             DeclarationOutcome.Builder outcome = judge(one);
-            if (outcome == null) {
+            Declaration newest = Budgets.find(site.committed(), one.declaration.getSource());
+            boolean mayPredate = newest != null && one.sentFromMs < madeByMs(newest);
+            // A follower may have heard the newest only after its answer, and would then doubt a plain caller.
+            if (outcome == null || (mayPredate && outcome.getState() == State.SUPERSEDED && !host.isLeading())) {
                 return host.nowMs() - one.heardAtMs > HOLD_MS;
             }
             Declaration replaced = site.history().replacedBy(one.declaration.getSource());
@@ -136,10 +139,9 @@ final class HeldDeclarations {
                 outcome.setReplaced(replaced);
             }
 
-            Declaration newest = Budgets.find(site.committed(), one.declaration.getSource());
             if (one.unnumbered && newest != null) {
                 outcome.setNewest(newest).setTookEffect(one.revision != 0 || isSameCall(newest, one.declaration));
-                outcome.setMayPredateNewest(one.sentFromMs < madeByMs(newest));
+                outcome.setMayPredateNewest(mayPredate);
             }
             site.describe(outcome, one.revision);
             DeclareAnswers.Item.Builder answer = DeclareAnswers.Item.newBuilder()
@@ -197,7 +199,7 @@ final class HeldDeclarations {
     }
 
     /**
-     * When a committed call came, on this replica's clock. That is before its answer, so a caller that has waited for the
+     * When a committed call came, on this replica's clock. At the leader that is before its answer, so a caller that has waited for the
      * answer is never in doubt. A replica that did not hear it has only the time of day to go by.
      */
     private long madeByMs(Declaration committed) {
