@@ -17,7 +17,15 @@
 
 **Cost.** At such a site, a channel that is off the air has its viewers moved, and others lowered or even parked, for about 2 s and for 10 s at most. A moved viewer whose reports show room keeps its new tier, as after any dead lowest tier, so a lower priority can stay lowered. The try comes after 5 s, and again after waits of 1, 2, 4, 8 and then 16 minutes, since the channel may come back without its lowest tier. A channel that returns during such a try has a live tier taken for dead, for up to a minute, while its viewers have the next one.
 
-**What is still open.** Two silent tiers pass for a silent channel, though a third that does not fit may live. Presuming on up the ladder would find it. But every watched channel that is off the air at a full site would then take its dearest tier's room from the others, so that was not built. `DeadTiersTest.twoLowestTiersThatDieTogetherAreLeftAtAFullSite` is its expected failure.
+**Two tiers that die together** at first passed for a silent channel, though a third that did not fit lived. A try now presumes all the tiers that have been heard silent, and hopes for the rest.
+
+| Way, on reading | Verdict |
+|---|---|
+| Climb the whole ladder in the first try | Viewers have a picture after about 7 s. But any channel that is off the air for 5 s would take its dearest tier's room from the others, and that is far the commoner fault. |
+| **One rung for each try** | Chosen. The tries come as rarely as before. Viewers are dark for about a minute with two dead tiers, and three with three, while `channel_dead` pages. |
+
+A site that has room for some other tiers never used to try. It now does after a minute, so a long outage costs it the same few seconds as a site without any. A try that succeeds is remembered, or each later retry of the dead tiers would be dark for that minute again.
+`DeadTiersTest.twoLowestTiersThatDieTogetherAreLeftAtAFullSite` was the expected failure, and now follows the viewer to its picture and through that retry.
 
 **Tests.** `DeadTiersTest.aSiteWithNoRoomForAnyOtherTierAsksThePlannerForIt` and the three after it. All failed without the fix, except the one that guards against trying for a mere stall. Their planner is scripted.
 

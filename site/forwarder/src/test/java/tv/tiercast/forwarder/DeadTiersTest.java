@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +25,6 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.runtime.Identity.Role;
-import tv.tiercast.testing.OpenBug;
 
 /** Viewer 1 watches channel 7 at 4,500 kbit/s. With a budget of 4,500, the site has no room to spare. */
 class DeadTiersTest {
@@ -340,7 +340,6 @@ class DeadTiersTest {
         fillTheSite();
         device.deadChannel = 7;
         run(1_000);
-        device.forgetCountsOf(7);
         assertThat(planFor(200_000)).containsExactly(4L, 6L, 66L, 68L, 188L, 191L);
         assertThat(alarms()).containsExactly("channel_dead, critical");
 
@@ -392,17 +391,34 @@ class DeadTiersTest {
         assertThat(dead()).isEmpty();
     }
 
-    @Test
-    void twoLowestTiersThatDieTogetherAreLeftAtAFullSite() {
-        commit(7_000, place(1, 7, 800), place(2, 8, 4_500));
+    /** With 7,000 the site has room to hear the second tier, and with 5,300 it must ask the planner for that too. */
+    @ParameterizedTest
+    @ValueSource(longs = {7_000, 5_300})
+    void twoLowestTiersThatDieTogetherAreLeftAtAFullSite(long budgetKbps) {
+        commit(budgetKbps, place(1, 7, 800), place(2, 8, 4_500));
         run(4_000);
         device.deadKbps = 800;
         device.alsoDeadKbps = 2_500;
-        run(70_000);
+        device.sparedChannel = 8;
+        planFor(budgetKbps, 70_000);
 
-        OpenBug.breaks(
-                "Two silent tiers pass for a channel that is off the air, if no third one fits.",
-                () -> assertThat(findings()).isNotEmpty());
+        assertThat(dead()).containsExactlyInAnyOrder(LOWEST, TierFacts.dead(7, 2_500));
+        assertThat(device.gets("p1")).containsExactly(4_500);
+
+        List<Long> retry = planFor(budgetKbps, 70_000);
+        assertThat(retry.get(retry.size() - 1) - retry.get(0)).as("the seconds that the retry is dark").isLessThan(8);
+        assertThat(device.gets("p1")).containsExactly(4_500);
+        assertThat(device.peakKbps).isLessThanOrEqualTo(budgetKbps);
+    }
+
+    @Test
+    void aChannelThatIsOffTheAirForLessThanAMinuteMovesNobodyIfTheSiteCanHearTwoOfItsTiers() {
+        commit(7_000, place(1, 7, 800), place(2, 8, 4_500));
+        run(4_000);
+        device.deadChannel = 7;
+        run(59_000);
+
+        assertThat(findings()).isEmpty();
     }
 
     private void fillTheSite() {
@@ -410,18 +426,38 @@ class DeadTiersTest {
         run(4_000);
     }
 
-    /** Does what a planner does for that site, where viewer 1 has the higher priority. Returns the second of each move. */
     private List<Long> planFor(long ms) {
+        return planFor(5_300, ms);
+    }
+
+    /**
+     * Does what a planner does for that site, where viewer 1 has the higher priority and gets its lowest living tier. Returns the
+     * second of each move.
+     */
+    private List<Long> planFor(long budgetKbps, long ms) {
         List<Long> seconds = new ArrayList<>();
         for (long atMs = 0; atMs < ms; atMs += 50) {
-            boolean wasDead = !dead().isEmpty();
+            int before = lowestLivingKbps();
             run(50);
-            if (dead().isEmpty() == wasDead) {
-                commit(5_300, place(1, 7, wasDead ? 800 : 2_500), place(2, 8, wasDead ? 4_500 : 2_500));
+            int kbps = lowestLivingKbps();
+            if (kbps != before) {
+                int othersKbps = Stream.of(4_500, 2_500, 800)
+                        .filter(rate -> kbps + rate <= budgetKbps)
+                        .findFirst()
+                        .orElseThrow();
+                commit(budgetKbps, place(1, 7, kbps), place(2, 8, othersKbps));
                 seconds.add(atMs / 1_000);
             }
         }
         return seconds;
+    }
+
+    private int lowestLivingKbps() {
+        List<Integer> deadKbps = dead().stream().map(DeadTier::getKbps).toList();
+        return Stream.of(800, 2_500, 4_500)
+                .filter(kbps -> !deadKbps.contains(kbps))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void restart() {

@@ -56,7 +56,10 @@ final class FakeSwitch implements MulticastSwitch, NamedUplink {
 
     int alsoDeadKbps;
 
-    /** Nor has any tier of this channel. */
+    /** This channel has those tiers all the same. */
+    int sparedChannel;
+
+    /** No tier of this channel has one. */
     int deadChannel;
     /** How far apart a flow's packets come. */
     long burstMs = 1;
@@ -86,6 +89,7 @@ final class FakeSwitch implements MulticastSwitch, NamedUplink {
     private final World world;
     private final Map<Flow, Long> flowsUntilMs = new HashMap<>();
     private final Map<Flow, Long> bytes = new HashMap<>();
+    private final Map<Flow, Long> countedMs = new HashMap<>();
     private final Map<String, List<Moment>> seen = new HashMap<>();
     private final Map<Entry, Long> endsAtMs = new HashMap<>();
     private final Set<Entry> entering = new HashSet<>();
@@ -99,11 +103,6 @@ final class FakeSwitch implements MulticastSwitch, NamedUplink {
 
     static long address(int channel, int kbps) {
         return (239L << 24 | (long) channel << 16 | kbps) << 16 | 5_000;
-    }
-
-    /** A real switch does so by itself for a flow that is idle. */
-    void forgetCountsOf(int channel) {
-        bytes.keySet().removeIf(flow -> (flow.group() >> 16 & 0xFF) == channel);
     }
 
     /** Starts a new record of what the port gets. */
@@ -148,6 +147,11 @@ final class FakeSwitch implements MulticastSwitch, NamedUplink {
         return flow.group() & 0xFFFF;
     }
 
+    private void count(Flow flow, long more) {
+        bytes.merge(flow, more, Long::sum);
+        countedMs.put(flow, world.nowMs());
+    }
+
     private void tick() {
         flowsUntilMs.values().removeIf(untilMs -> untilMs <= world.nowMs());
         if (tap != null && world.nowMs() == untappedUntilMs) {
@@ -160,10 +164,12 @@ final class FakeSwitch implements MulticastSwitch, NamedUplink {
             long lastsMs = Math.min(gapMs, burstLastsMs);
             boolean sends =
                     world.nowMs() % gapMs < lastsMs && (world.nowMs() < mutedFromMs || world.nowMs() >= mutedUntilMs);
-            sends &= kbps(flow) != deadKbps && (flow.group() >> 16 & 0xFF) != deadChannel;
-            sends &= kbps(flow) != alsoDeadKbps;
+            sends &= (flow.group() >> 16 & 0xFF) != deadChannel;
+            sends &= (flow.group() >> 16 & 0xFF) == sparedChannel || (kbps(flow) != deadKbps && kbps(flow) != alsoDeadKbps);
             arrivingKbps += sends ? kbps(flow) : 0;
-            bytes.merge(real, sends ? gapMs * (kbps(flow) / 8L) / lastsMs : 0, Long::sum);
+            if (sends) {
+                count(real, gapMs * (kbps(flow) / 8L) / lastsMs);
+            }
             if (listener != null && isKeyFrame(world.nowMs() - lateMs(flow))) {
                 listener.onKeyFrame(real, 0);
             }
@@ -180,7 +186,7 @@ final class FakeSwitch implements MulticastSwitch, NamedUplink {
             }
         }
         if (intruder != null) {
-            bytes.merge(intruder, 100L, Long::sum);
+            count(intruder, 100);
         }
         peakArrivingKbps = Math.max(peakArrivingKbps, arrivingKbps);
         excessMs += arrivingKbps > excessAboveKbps ? 1 : 0;
@@ -274,6 +280,7 @@ final class FakeSwitch implements MulticastSwitch, NamedUplink {
 
     @Override
     public Map<Flow, Long> receivedBytes() {
+        bytes.keySet().removeIf(flow -> world.nowMs() - countedMs.get(flow) > 30_000); // as the kernel does
         return Map.copyOf(bytes);
     }
 

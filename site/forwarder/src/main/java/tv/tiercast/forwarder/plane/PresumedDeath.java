@@ -4,14 +4,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.SilentGroups.Silence;
 import tv.tiercast.forwarder.plane.TierProbes.Untried;
 
 /**
- * A silent tier that the planner is told is dead, because the site has no room to hear any other of its channel. Only the
- * planner can make that room by priority. If the tier that the viewers then get is silent too, the channel is off the air,
- * and the word is taken back. Others may be lowered meanwhile, so there is one at a time, and ever more rarely. See
+ * A channel's silent tiers that the planner is told are dead, because the site has no room to hear the others. Only the
+ * planner can make that room by priority. If the tier that the viewers then get is silent too, the word is taken back, and the
+ * next try passes over that one as well. Others may be lowered meanwhile, so there is one at a time, and ever more rarely. See
  * journal/bugs/full-site-never-tries-a-dearer-tier.md.
  */
 final class PresumedDeath {
@@ -21,10 +22,14 @@ final class PresumedDeath {
     private static final long FIRST_REST_US = 60_000_000;
     private static final long LONGEST_REST_US = 16 * FIRST_REST_US;
 
-    private record Rest(long lengthUs, long untilUs) {}
+    /** @param heardSilent the dearer tiers that the next try passes over */
+    private record Rest(long lengthUs, long untilUs, List<Feed> heardSilent) {}
+
+    /** @param presumed the silent tier, and those that are known to be silent with it */
+    private record Try(Feed silent, List<Feed> presumed, List<Feed> hoped) {}
 
     private final Map<Feed, Rest> rests = new HashMap<>();
-    private @Nullable Untried presumed;
+    private @Nullable Try tried;
     private int looksOutlived;
     private long beganUs;
     /** Counted by looks, as silences are. */
@@ -39,52 +44,74 @@ final class PresumedDeath {
         nowUs += UplinkMeter.EVERY_US;
         rests.entrySet()
                 .removeIf(rest ->
-                        arrives(silences.of(rest.getKey())) || nowUs > rest.getValue().untilUs + LONGEST_REST_US);
-        if (presumed == null) {
-            presumed = untried.stream()
-                    .filter(each -> !isResting(each.silent()) && !arrives(silences.of(each.silent())))
+                        arrives(silences.of(rest.getKey())) || nowUs > rest.getValue().untilUs + 2 * LONGEST_REST_US);
+        if (tried == null) {
+            tried = untried.stream()
+                    .filter(each -> isDue(each) && !arrives(silences.of(each.silent())))
                     .findFirst()
+                    .map(this::tryOf)
                     .orElse(null);
             looksOutlived = 0;
             beganUs = nowUs;
-        } else if (settle(presumed, silences, dead)) {
-            presumed = null;
+        } else if (settle(tried, silences, dead)) {
+            tried = null;
         }
     }
 
-    /** None or one. */
+    /** All are of one channel. */
     List<Feed> tiers() {
-        return presumed == null ? List.of() : List.of(presumed.silent());
+        return tried == null ? List.of() : tried.presumed;
     }
 
-    /** Returns whether the presumption has ended. */
-    private boolean settle(Untried tried, SilentGroups silences, DeadTiers dead) {
-        Feed feed = tried.silent();
-        if (arrives(silences.of(feed)) || dead.isDead(feed)) {
+    /** Two silent tiers mostly mean a channel that is off the air, so they count as a first try that has failed. */
+    private boolean isDue(Untried untried) {
+        Rest rest = rests.get(untried.silent());
+        return rest != null
+                ? nowUs >= rest.untilUs
+                : untried.alsoSilent().isEmpty() || untried.silentUs() >= FIRST_REST_US;
+    }
+
+    /** Once every tier has been silent, the round begins again. */
+    private Try tryOf(Untried untried) {
+        Rest rest = rests.get(untried.silent());
+        List<Feed> passed = rest == null || rest.heardSilent.containsAll(untried.dearer()) ? List.of() : rest.heardSilent;
+        return new Try(
+                untried.silent(),
+                Stream.of(
+                                Stream.of(untried.silent()),
+                                untried.alsoSilent().stream(),
+                                untried.dearer().stream().filter(passed::contains))
+                        .flatMap(some -> some)
+                        .toList(),
+                untried.dearer().stream().filter(feed -> !passed.contains(feed)).toList());
+    }
+
+    /** Returns whether the try has ended. */
+    private boolean settle(Try attempt, SilentGroups silences, DeadTiers dead) {
+        if (attempt.presumed.stream().anyMatch(feed -> arrives(silences.of(feed))) || dead.isDead(attempt.silent)) {
             return true;
         }
-        List<Silence> others = tried.dearer().stream()
+        List<Silence> others = attempt.hoped.stream()
                 .map(silences::of)
                 .filter(Objects::nonNull)
                 .toList();
         looksOutlived += others.stream().anyMatch(PresumedDeath::arrives) ? 1 : 0;
         if (looksOutlived >= SilentGroups.LOOKS_OUTLIVED) {
-            dead.onDeath(feed);
+            attempt.presumed.forEach(dead::onDeath);
+            // A full site sends its viewers back to dead tiers now and then, and they must not search all over again.
+            rests.put(attempt.silent, new Rest(0, nowUs, attempt.presumed));
             return true;
         }
         if (nowUs - beganUs < LONGEST_US
                 && (others.isEmpty() || !others.stream().allMatch(Silence::isTooLong))) {
             return false;
         }
-        Rest last = rests.get(feed);
-        long lengthUs = last == null ? FIRST_REST_US : Math.min(LONGEST_REST_US, 2 * last.lengthUs);
-        rests.put(feed, new Rest(lengthUs, nowUs + lengthUs));
+        Rest last = rests.get(attempt.silent);
+        long lengthUs = Math.min(LONGEST_REST_US, Math.max(FIRST_REST_US, last == null ? 0 : 2 * last.lengthUs));
+        List<Feed> heardSilent = Stream.concat(attempt.presumed.stream(), others.stream().map(other -> other.feed))
+                .toList();
+        rests.put(attempt.silent, new Rest(lengthUs, nowUs + lengthUs, heardSilent));
         return true;
-    }
-
-    private boolean isResting(Feed feed) {
-        Rest rest = rests.get(feed);
-        return rest != null && nowUs < rest.untilUs;
     }
 
     private static boolean arrives(@Nullable Silence silence) {

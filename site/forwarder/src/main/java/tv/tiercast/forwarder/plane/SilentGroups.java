@@ -40,7 +40,7 @@ final class SilentGroups {
         long uplinkLivedUs;
         /** For how long its room has been lent to {@link TierProbes}. */
         long lentUs;
-        /** For how long that room has been too small for every other tier in service. */
+        /** For how long that room has been too small for some other tier in service. */
         long crampedUs;
         /** A tier that has arrived in that room. */
         @Nullable

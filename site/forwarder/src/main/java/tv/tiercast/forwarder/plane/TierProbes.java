@@ -1,10 +1,13 @@
 package tv.tiercast.forwarder.plane;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -28,8 +31,13 @@ final class TierProbes {
 
     private static final long LOANS_AGAIN_US = 30_000_000;
 
-    /** A group that has long been silent while the uplink works, and the other tiers in service, none of which fits. */
-    record Untried(Feed silent, List<Feed> dearer) {}
+    /**
+     * A group that has long been silent while the uplink works, and its channel's other tiers in service.
+     *
+     * @param alsoSilent those that the site has had room to listen to
+     * @param dearer the others, of which there is at least one
+     */
+    record Untried(Feed silent, long silentUs, List<Feed> alsoSilent, List<Feed> dearer) {}
 
     private record Loan(Silence lender, Feed borrower) {}
 
@@ -129,13 +137,14 @@ final class TierProbes {
     }
 
     private void noteIfCramped(Silence silence, List<Feed> others) {
-        boolean cramped = !others.isEmpty()
-                && others.stream()
-                        .allMatch(feed ->
-                                upstream.viewers(feed.flow()) == 0 && feed.kbps() > spareKbps + silence.feed.kbps());
-        silence.crampedUs = cramped ? silence.crampedUs + UplinkMeter.EVERY_US : 0;
-        if (Math.min(silence.crampedUs, silence.uplinkLivedUs) >= Pauses.OUTAGE_US && !silence.isOutlived()) {
-            untried.add(new Untried(silence.feed, others));
+        Map<Boolean, List<Feed>> fits = others.stream()
+                .collect(partitioningBy(
+                        feed -> upstream.viewers(feed.flow()) > 0 || feed.kbps() <= spareKbps + silence.feed.kbps()));
+        List<Feed> dearer = fits.getOrDefault(false, List.of());
+        silence.crampedUs = dearer.isEmpty() ? 0 : silence.crampedUs + UplinkMeter.EVERY_US;
+        long silentUs = Math.min(silence.crampedUs, silence.uplinkLivedUs);
+        if (silentUs >= Pauses.OUTAGE_US && !silence.isOutlived()) {
+            untried.add(new Untried(silence.feed, silentUs, fits.getOrDefault(true, List.of()), dearer));
         }
     }
 
