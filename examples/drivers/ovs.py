@@ -126,7 +126,7 @@ class Switch:
         for port in self.ports.values():
             if port.native != vlan or not port.carries(vlan):
                 for number in port.interfaces.values():
-                    rules[f"priority=40005,{UNMARKED},in_port={number},{UNTAGGED + ',' if port.carries(vlan) else ''}ip"] = PASS
+                    rules[f"priority=40005,{UNMARKED},in_port={number},{UNTAGGED + ',' if port.carries(vlan) else ''}ip,nw_dst=224.0.0.0/4"] = PASS
         return rules
 
     def rule_for(self, flow: Flow, vlan: int) -> tuple[str, str]:

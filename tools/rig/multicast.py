@@ -24,7 +24,8 @@ class Arrival(NamedTuple):
     size: int
 
 
-def bridged(lines: int = 1, channels: int = 1, upper_kbps: int = 1100, leave_ms: int | None = None) -> Cluster:
+def bridged(lines: int = 1, channels: int = 1, upper_kbps: int = 1100, leave_ms: int | None = None,
+            ladder: dict[int, float] | None = None) -> Cluster:
     """The network of docs/multicast.md, and a cluster for it. Viewer N is on the port lineN, whose far end is tvN."""
     sh(f"""sysctl -qw net.ipv4.conf.all.accept_local=1 net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0
         ip link add core type bridge mcast_igmp_version 3 mcast_query_response_interval 10
@@ -40,7 +41,7 @@ def bridged(lines: int = 1, channels: int = 1, upper_kbps: int = 1100, leave_ms:
           ip link add line$n master br0 up type veth peer name tv$n; ip link set tv$n up; echo $n,line$n >>ports.csv
         done
         ip addr add {TV} dev tv1""")
-    cluster = Cluster(network(channels, two_tiers(upper_kbps)))
+    cluster = Cluster(network(channels, ladder or two_tiers(upper_kbps)))
     stated = [] if leave_ms is None else ["--leave-ms", str(leave_ms)]
     cluster.flags["f0"] = ["--bridge", "br0", "--uplink", "up0", "--ports", os.path.abspath("ports.csv"), *stated]
     return cluster
