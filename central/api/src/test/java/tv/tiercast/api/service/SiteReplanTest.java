@@ -31,7 +31,6 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.Survey;
 import tv.tiercast.runtime.Release;
-import tv.tiercast.testing.OpenBug;
 
 /** The site's viewers joined one by one during a cut, so it is not where a fresh plan would put it. */
 class SiteReplanTest {
@@ -144,7 +143,7 @@ class SiteReplanTest {
                 .build();
 
         assertThat(List.of(4_999, 5_000))
-                .map(atMs -> new Replanner.Later((site, now) -> BUDGET_KBPS, atMs))
+                .map(atMs -> new Replanner.Later((site, now) -> BUDGET_KBPS, atMs, ""))
                 .map(later -> new SiteReplan(SiteSummary.getDefaultInstance(), copy, ruled, ruled, later, 0))
                 .map(replan -> replan.impact().getLowered() > 0)
                 .containsExactly(false, true);
@@ -177,12 +176,11 @@ class SiteReplanTest {
                 .addAllLinks(Collections.nCopies(ledger.size(), FAST))
                 .build();
 
-        Replanner.Later planned = new Replanner.Later((site, now) -> BUDGET_KBPS / 3, 5_000);
+        Replanner.Later planned = new Replanner.Later((site, now) -> BUDGET_KBPS / 3, 5_000, "");
         SiteImpact impact = new SiteReplan(SiteSummary.getDefaultInstance(), copy, lineup, lineup, planned, 0).impact();
 
-        OpenBug.breaks(
-                "A preview of a later time compares with today's budget, and not with the one that will stand then.",
-                () -> assertThat(impact.getLowered() + impact.getParked()).isPositive());
+        assertThat(impact.getLowered() + impact.getParked()).isPositive();
+        assertThat(impact.getRaised()).isZero();
     }
 
     @Test
