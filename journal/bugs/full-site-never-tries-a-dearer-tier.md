@@ -34,3 +34,5 @@ On real processes, the tester's `critical` viewer had the next tier after 5 s. W
 **A regression.** The `signaller` tester, a model, restarted the forwarder during a try (`presumed.py --restart`). The new one took the ledger's word for a real death, so a live channel's viewer stayed parked for 66 s. `DeadTier.presumed` now marks it, and a restart drops it. That costs one more record when a death is borne out. `DeadTiersTest.aRestartEndsAPresumedDeath` fails without it.
 
 **A wrong guess.** The waits seemed not to double. `FakeSwitch` keeps an idle flow's count for ever, so the meter, which forgets it after a minute, took it for new packets. The kernel drops such a count after 30 s, and the test now does too.
+
+With two dead tiers, on real processes, a `premium` viewer had the third after 68 s, and after 61 s where the site could hear the second. Each is one run of `tools/rechecks/two-dead-tiers-are-left.py`.

@@ -406,7 +406,9 @@ class DeadTiersTest {
         assertThat(device.gets("p1")).containsExactly(4_500);
 
         List<Long> retry = planFor(budgetKbps, 70_000);
-        assertThat(retry.get(retry.size() - 1) - retry.get(0)).as("the seconds that the retry is dark").isLessThan(8);
+        assertThat(retry.get(retry.size() - 1) - retry.get(0))
+                .as("the seconds that the retry is dark")
+                .isLessThan(8);
         assertThat(device.gets("p1")).containsExactly(4_500);
         assertThat(device.peakKbps).isLessThanOrEqualTo(budgetKbps);
     }

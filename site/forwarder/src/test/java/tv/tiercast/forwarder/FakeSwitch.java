@@ -165,7 +165,8 @@ final class FakeSwitch implements MulticastSwitch, NamedUplink {
             boolean sends =
                     world.nowMs() % gapMs < lastsMs && (world.nowMs() < mutedFromMs || world.nowMs() >= mutedUntilMs);
             sends &= (flow.group() >> 16 & 0xFF) != deadChannel;
-            sends &= (flow.group() >> 16 & 0xFF) == sparedChannel || (kbps(flow) != deadKbps && kbps(flow) != alsoDeadKbps);
+            sends &= (flow.group() >> 16 & 0xFF) == sparedChannel
+                    || (kbps(flow) != deadKbps && kbps(flow) != alsoDeadKbps);
             arrivingKbps += sends ? kbps(flow) : 0;
             if (sends) {
                 count(real, gapMs * (kbps(flow) / 8L) / lastsMs);

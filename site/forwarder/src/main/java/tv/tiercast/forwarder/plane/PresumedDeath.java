@@ -74,7 +74,8 @@ final class PresumedDeath {
     /** Once every tier has been silent, the round begins again. */
     private Try tryOf(Untried untried) {
         Rest rest = rests.get(untried.silent());
-        List<Feed> passed = rest == null || rest.heardSilent.containsAll(untried.dearer()) ? List.of() : rest.heardSilent;
+        List<Feed> passed =
+                rest == null || rest.heardSilent.containsAll(untried.dearer()) ? List.of() : rest.heardSilent;
         return new Try(
                 untried.silent(),
                 Stream.of(
@@ -108,7 +109,8 @@ final class PresumedDeath {
         }
         Rest last = rests.get(attempt.silent);
         long lengthUs = Math.min(LONGEST_REST_US, Math.max(FIRST_REST_US, last == null ? 0 : 2 * last.lengthUs));
-        List<Feed> heardSilent = Stream.concat(attempt.presumed.stream(), others.stream().map(other -> other.feed))
+        List<Feed> heardSilent = Stream.concat(
+                        attempt.presumed.stream(), others.stream().map(other -> other.feed))
                 .toList();
         rests.put(attempt.silent, new Rest(lengthUs, nowUs + lengthUs, heardSilent));
         return true;
