@@ -99,6 +99,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [data-folders-are-world-readable](data-folders-are-world-readable.md): Any local user could read the master ticket key.
 - [dead-forwarder-darkens-its-sites](dead-forwarder-darkens-its-sites.md): A dead forwarder darkens its sites.
 - [dead-lowest-tier-keeps-its-viewers](dead-lowest-tier-keeps-its-viewers.md): Viewers stayed on a dead or disabled lowest tier, and were put on one.
+- [dead-tier-is-blamed-on-the-configuration](dead-tier-is-blamed-on-the-configuration.md): `why` said that the configuration had changed when an encoder stopped.
 - [dead-tier-passes-its-viewers-over](dead-tier-passes-its-viewers-over.md): A dead tier's viewers were lowered though a higher tier fitted.
 - [dearer-ladder-drops-a-divided-line](dearer-ladder-drops-a-divided-line.md): A slightly dearer ladder dropped every screen of a divided line.
 - [delivered-request-is-refused-after-an-old-disk](delivered-request-is-refused-after-an-old-disk.md): A request that had been delivered was refused after an old disk.
@@ -109,6 +110,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [disk-of-earlier-restore](disk-of-earlier-restore.md): A disk from an earlier restore of the same backup replaced the cluster's settings.
 - [distant-phone-is-lowered](distant-phone-is-lowered.md): A distant phone was put on the lowest tier.
 - [ditto-marks-as-names](ditto-marks-as-names.md): A ditto mark became a channel, or left a site out of its region.
+- [download-lowers-the-tv](download-lowers-the-tv.md): What a line dropped of a download counted as its box's loss.
 - [draining-site-shows-nowhere](draining-site-shows-nowhere.md): A removed site that still served viewers showed nowhere.
 - [dual-stack-standby-loses-viewer](dual-stack-standby-loses-viewer.md): A standby wrote to an IPv4 viewer from its IPv6 socket.
 - [earlier-mend-disarms-number-skip](earlier-mend-disarms-number-skip.md): An earlier mend kept an owner from skipping a lost fallback's numbers.
@@ -637,6 +639,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [unnumbered-withdrawal-misses-a-cut](unnumbered-withdrawal-misses-a-cut.md): A withdrawal without a sequence does not stop a cut that is on its way.
 - [unplanned-requests-are-never-refused](unplanned-requests-are-never-refused.md): A request that waited seconds to be planned was not refused.
 - [unplayable-for-max-groups](unplayable-for-max-groups.md): A playable channel was refused as `UNPLAYABLE`.
+- [unread-cut-is-not-fitted](unread-cut-is-not-fitted.md): An uplink that shrank with no reading damaged every picture, unseen.
 - [unreported-join-takes-a-mates-room](unreported-join-takes-a-mates-room.md): A join without a report took a critical mate's room.
 - [unreported-site-is-answered-as-empty](unreported-site-is-answered-as-empty.md): `why` and `whatif` answer for an unreported site as if it were empty.
 - [unsaved-cut-is-delivered](unsaved-cut-is-delivered.md): An early cut that could not be saved was delivered, and nobody was told.

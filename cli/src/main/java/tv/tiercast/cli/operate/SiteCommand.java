@@ -14,6 +14,7 @@ import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Screen;
 import tv.tiercast.controller.operator.StandingFallback;
+import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -127,7 +128,10 @@ public final class SiteCommand extends ClientCommand {
             }
         }
         if (budget.hasLinkKbps()) {
-            screen.line("           " + Screen.mbps(budget.getLinkKbps()) + " from the site's link reading");
+            screen.line("           " + Screen.mbps(budget.getLinkKbps())
+                    + (budget.getLinkMonitor().equals(MonitorReadings.INFERRED)
+                            ? " from what got through when its uplink lost packets"
+                            : " from the site's link reading"));
         }
     }
 

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLists;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -219,6 +220,13 @@ final class Fanout implements Holdings {
     @Override
     public SiteTiers tiers() {
         return ledger.budget().getTiers();
+    }
+
+    @Override
+    public List<Feed> carried() {
+        return Arrays.stream(traffic.groups())
+                .mapToObj(group -> new Feed(GroupKey.channel(group), GroupKey.kbps(group), 0, 0))
+                .toList();
     }
 
     @Override

@@ -113,7 +113,7 @@ public final class KernelSocket implements AutoCloseable {
         return mapped;
     }
 
-    void control(long request, ByteBuffer result) {
+    public void control(long request, ByteBuffer result) {
         LibC.ioctl(fd, new NativeLong(request), result.array());
     }
 

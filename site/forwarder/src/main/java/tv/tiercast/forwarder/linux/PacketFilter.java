@@ -96,6 +96,17 @@ public final class PacketFilter {
         return filter.op(KEEP, 0);
     }
 
+    /** The IP header of each packet from this UDP port to this group that has got through the interface's queue. */
+    public static PacketFilter outgoingHeaders(int fromPort, int group) {
+        PacketFilter filter = new PacketFilter(true);
+        filter.op(LOAD_HALF, PACKET_TYPE).dropUnless(OUTGOING);
+        filter.op(LOAD_HALF, ETHER_TYPE).dropUnless(0x800);
+        filter.op(LOAD_BYTE, 9).dropUnless(17);
+        filter.op(LOAD_WORD, 16).dropUnless(group);
+        filter.op(HEADER_LENGTH_TO_X, 0).op(LOAD_HALF_PAST_X, 0).dropUnless(fromPort);
+        return filter.op(KEEP, 20);
+    }
+
     /** What leaves and makes a switch take the sender for a multicast router: PIM, queries and router advertisements. */
     static PacketFilter outgoingRouterSigns() {
         PacketFilter filter = new PacketFilter(true);

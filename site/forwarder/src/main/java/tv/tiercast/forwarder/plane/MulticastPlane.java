@@ -192,6 +192,11 @@ public final class MulticastPlane implements DataPlane {
     }
 
     @Override
+    public Arrivals arrivals(long nowUs) {
+        return host.arrivals();
+    }
+
+    @Override
     public void readCatalog(IntFunction<List<Feed>> tiersOfChannel) {
         tiers.readCatalog(tiersOfChannel);
     }
