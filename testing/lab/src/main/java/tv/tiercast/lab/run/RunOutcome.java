@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.Checker;
 import tv.tiercast.checker.Verdict;
 import tv.tiercast.checker.history.History;
-import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.history.MachineLog;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.lab.summary.Summary;
@@ -25,8 +24,7 @@ public record RunOutcome(
         TimeTable times,
         @Nullable PictureReport pictures) {
     /** Also writes {@code summary.json} into the folder. */
-    static RunOutcome of(Path runFolder, Scenario scenario, @Nullable VideoNetwork video) {
-        History history = History.open(HistoryStore.inRunFolder(runFolder));
+    static RunOutcome of(History history, Path runFolder, Scenario scenario, @Nullable VideoNetwork video) {
         Verdict verdict = Checker.check(history);
         Summary summary = Summary.of(history, verdict.counts());
         List<MachineLog> machines = history.runEvents().stream()
