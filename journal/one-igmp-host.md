@@ -41,4 +41,6 @@ The tester's three scripts, once each, on one core each:
 | Both tiers on the uplink, without fast leave | 2.0 s | 0 |
 | Usable datagrams on an access port, in 3 s | 0 | 491 of 491 |
 
+With the driver of 0.7.0, which names no uplink, the first row was 493.
+
 The price is that a driven site no longer takes fast leave for granted, so its first cut after a start is dark for 0.6 s more, unless an earlier leave has [proven it](leave-time.md) or `--leave-ms 0` states it.

@@ -176,7 +176,8 @@ final class FakeSwitch implements MulticastSwitch, NamedUplink {
             }
             int oneIn = losesOneIn.getOrDefault(flow.group() >> 16 & 0xFF, Integer.MAX_VALUE);
             if (tap != null && sends && world.nowMs() >= untappedUntilMs && world.nowMs() % oneIn != 0) {
-                byte[] datagram = TestStreams.rtp((int) world.nowMs());
+                // The time between bursts is no loss.
+                byte[] datagram = TestStreams.rtp((int) (world.nowMs() / gapMs * lastsMs + world.nowMs() % gapMs));
                 tap.onDatagram(
                         Integer.toUnsignedLong(flow.group()) << 16 | 5_000,
                         SOURCE,
