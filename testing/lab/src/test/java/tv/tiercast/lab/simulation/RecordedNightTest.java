@@ -42,6 +42,7 @@ import tv.tiercast.history.feed.wire.NoteBatch;
 import tv.tiercast.history.follow.FleetFollower;
 import tv.tiercast.history.row.HarmMinute;
 import tv.tiercast.history.row.HarmMinute.Harm;
+import tv.tiercast.history.row.HistoryGap;
 import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.history.row.SiteMinute;
 import tv.tiercast.history.store.HistoryFolder;
@@ -173,7 +174,18 @@ class RecordedNightTest {
         assertThat(total.getUplinkLostS() + total.getUplinkLoweredS())
                 .as("no uplink is too small")
                 .isZero();
-        assertThat(past.gaps()).as("gaps after the first minute").allMatch(gap -> gap.getToMs() <= fromMs + 65_000);
+        Long[] newOwnersMinutes = past.siteEvents(toMs, 1000, 0).stream()
+                .filter(event -> event.getKind() == PastEvent.Kind.TAKEOVER || event.getKind() == PastEvent.Kind.OPENED)
+                .map(event -> event.getAtMs() / 60_000 * 60_000)
+                .filter(minuteMs -> minuteMs > fromMs)
+                .distinct()
+                .toArray(Long[]::new);
+        assertThat(past.gaps())
+                .filteredOn(gap -> gap.getToMs() > fromMs + 65_000)
+                .as("after the first minute, only a former owner's last refusals may be missing")
+                .allMatch(gap -> gap.getToMs() - gap.getFromMs() == 60_000)
+                .extracting(HistoryGap::getFromMs)
+                .containsExactly(newOwnersMinutes);
         assertEventsAreWhatViewersWereTold(History.open(store), past);
     }
 
