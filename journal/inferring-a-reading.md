@@ -27,7 +27,8 @@ One moment's figures cannot, so the cut is the test. At a bottleneck the loss en
 | A cut that a monitor or an operator has made | Nothing is judged until the left groups have drained. |
 | Steady loss at the head-end | The trial fails, and is taken back. Only a greater loss, or ten minutes, brings another. |
 | Bursts at the head-end | Each ends during its trial and seems cured, so the site would walk down by a step for each. After three cuts that no probe provoked, the next waits 5 s, and all are taken back if the loss ends unaided. |
-| Both at once | The second trial fails, and only that one is taken back. |
+| Other traffic in the same queue | It takes a part of the room that a cut frees, so the loss only falls. The two measurements give the load at which it would end, and the next cut goes there. |
+| Congestion beside a head-end's loss | The second trial fails, and only that one is taken back. |
 | A cut that parks everybody | Nothing arrives, which would pass for a cure. It is taken back. |
 
 The first idea for bursts was to give up at the third cut. A radio link that fades in steps would then be restored just when it is weakest, so the rule waits instead. That costs such a link 5 s at its fourth step.
@@ -51,6 +52,7 @@ Six boxes drew 10.8 Mbit/s through a real bridge, on three shared cores with dat
 | Event | 0.7.0 | Now |
 |---|---|---|
 | The upstream port falls to 6 Mbit/s | Not in 60 s (three boxes, 3 Mbit/s) | 1.8 and 1.9 s, at a reading of 5.74 |
+| 17 Mbit/s of other traffic joins a queue of 24 | | 1.8 s. A needless trial followed 8 s later, with no drop at the queue. The lab probably reordered packets, which bare MPEG-TS counts as loss. |
 | A probe passes that rate by 2% | | Cut again after about 3 s of slight loss |
 | The head-end loses 3% | | Tried after 1.4 s, and taken back 5 s later |
 
@@ -58,6 +60,7 @@ In `CongestionControlTest`, half an hour at half of the need has under 15 s with
 
 ## What went wrong
 
+- The first design took back any cut that had not halved the loss. That gives up on the commonest congestion: with 40 Mbit/s of TV and 80 of other traffic on a link of 100, the first cut takes the loss only from 17% to 10%, and one to 20 Mbit/s ends it. All the early tests had a link that carried nothing but TV.
 - `report` advised 18,913 Mbit/s more for an uplink of 100. The budget had noted the inferred figure as TV's share of the interface's 10 Gbit/s.
 - A monitor's withdrawal ended the saved reading after a restart, since no monitor had confirmed it.
 - The long window went on showing a heavy loss that had ended, and replaced a fresh figure by a blurred one.

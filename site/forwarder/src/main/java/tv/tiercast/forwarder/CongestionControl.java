@@ -4,10 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.forwarder.CongestionGauge.Loss;
 import tv.tiercast.forwarder.CongestionGauge.Window;
 import tv.tiercast.forwarder.plane.Arrivals;
-import tv.tiercast.protocol.ts.PacketReader;
 
 /**
  * Infers what an uplink carries from what it loses, since no monitor can read a congested or leased link. A head-end's loss
@@ -40,8 +38,8 @@ final class CongestionControl {
 
     private static final long PATIENCE_US = 5_000_000;
 
-    /** With fewer, chance could pass for a cure. */
-    private static final int TELLING_LOST_PACKETS = 30 * PacketReader.PACKETS_PER_DATAGRAM;
+    /** A cut that rests on a forecast leaves at least one part in this many of the load. */
+    private static final int DEEPEST_FURTHER_CUT = 3;
 
     /** A reading that the site has yet to fit follows the link when that has changed by this share. */
     private static final double LEAST_CHANGE = 0.1;
@@ -49,7 +47,7 @@ final class CongestionControl {
     private static final long NO_LIMIT = Long.MAX_VALUE;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
-    private record Cut(Loss loss, long beforeKbps) {}
+    private record Cut(SharedLoss loss, long beforeKbps) {}
 
     private final CongestionGauge gauge = new CongestionGauge();
     private final IncurableLoss incurable = new IncurableLoss();
@@ -73,7 +71,7 @@ final class CongestionControl {
     private int failedProbes;
     private int unprovokedCuts;
 
-    private @Nullable Loss awaited;
+    private @Nullable SharedLoss awaited;
     private long awaitedSinceUs;
 
     OptionalLong kbps() {
@@ -120,7 +118,7 @@ final class CongestionControl {
 
     /** A site that is cut off fits nothing. The reading stays fresh meanwhile, and ends with the loss. */
     private void awaitFit(long nowUs) {
-        Loss loss = gauge.find(true);
+        SharedLoss loss = gauge.find(true);
         Cut last = cuts.peek();
         if (last == null ? loss == null && gauge.covers(Window.LONG) : hasEnded(last.loss)) {
             kbps = last == null ? NO_LIMIT : cuts.pop().beforeKbps;
@@ -132,23 +130,24 @@ final class CongestionControl {
     }
 
     /** The long window goes on showing a heavy loss that has ended. */
-    private static boolean replaces(Loss next, Loss last) {
+    private static boolean replaces(SharedLoss next, SharedLoss last) {
         return (next.window() != Window.LONG || last.window() == Window.LONG)
                 && Math.abs(next.throughKbps() - last.throughKbps()) > LEAST_CHANGE * last.throughKbps();
     }
 
     private void judgeTrial(long loadKbps, long nowUs) {
-        Loss tried = cuts.element().loss;
-        Window window = tried.window() != Window.LONG && tried.lostPackets() >= TELLING_LOST_PACKETS
-                ? Window.SHORT
-                : Window.LONG;
+        SharedLoss tried = cuts.element().loss;
+        Window window = tried.tellingWindow();
         if (loadKbps == 0) {
             giveUp(tried.share(), nowUs); // a spoiled picture is better than none for anybody
         } else if (gauge.covers(window)) {
             double share = gauge.share(window);
-            Loss worse = share > 2 * tried.share() ? gauge.find(true) : null;
-            if (worse != null) {
-                cut(worse, nowUs);
+            SharedLoss left = gauge.find(true);
+            long roomKbps = tried.curingLoadKbps(loadKbps, share);
+            if (left != null && share > 2 * tried.share()) {
+                cut(left, nowUs);
+            } else if (left != null && roomKbps > 0) {
+                cut(left.through(Math.max(roomKbps, loadKbps / DEEPEST_FURTHER_CUT)), nowUs);
             } else if (2 * share < tried.share()) {
                 hold(nowUs);
             } else {
@@ -169,7 +168,7 @@ final class CongestionControl {
 
     private void watch(long loadKbps, long nowUs) {
         boolean probing = loadKbps > throughKbps && nowUs - fittedThroughUs < PROBE_US;
-        Loss loss = gauge.find(probing);
+        SharedLoss loss = gauge.find(probing);
         if (loss != null && !incurable.explains(loss.share(), nowUs)) {
             onLoss(loss, probing, nowUs);
         } else if (awaited != null) {
@@ -185,7 +184,7 @@ final class CongestionControl {
         }
     }
 
-    private void onLoss(Loss loss, boolean probing, long nowUs) {
+    private void onLoss(SharedLoss loss, boolean probing, long nowUs) {
         lastEvidenceUs = nowUs;
         if (probing) {
             failedProbes++;
@@ -204,7 +203,7 @@ final class CongestionControl {
     }
 
     /** If this loss ends with no cut, so may those have that seemed cured. */
-    private void awaitEnd(Loss loss, long nowUs) {
+    private void awaitEnd(SharedLoss loss, long nowUs) {
         if (hasEnded(loss) || nowUs - awaitedSinceUs > 2 * PATIENCE_US) {
             awaited = null;
             cuts.clear();
@@ -213,12 +212,12 @@ final class CongestionControl {
         }
     }
 
-    private boolean hasEnded(Loss loss) {
+    private boolean hasEnded(SharedLoss loss) {
         Window window = loss.window() == Window.LONG ? Window.LONG : Window.EXPECTED;
         return gauge.covers(window) && 2 * gauge.share(window) < loss.share();
     }
 
-    private void cut(Loss loss, long nowUs) {
+    private void cut(SharedLoss loss, long nowUs) {
         if (cuts.size() > CUTS_ON_TRUST) {
             cuts.removeLast();
         }

@@ -34,12 +34,6 @@ final class CongestionGauge {
         }
     }
 
-    /**
-     * @param share of the packets, without those of the channel that lost most
-     * @param throughKbps what the link has carried of the site's groups
-     */
-    record Loss(Window window, double share, long lostPackets, long loadKbps, long throughKbps) {}
-
     /** This much already spoils two pictures in five. */
     private static final double LEAST_SHARE = 0.001;
 
@@ -91,16 +85,16 @@ final class CongestionGauge {
                 .anyMatch(group -> group.channel() != groups.get(0).channel());
     }
 
-    /** As {@link Loss#share}, of a window that is covered. */
+    /** As {@link SharedLoss#share}, of a window that is covered. */
     double share(Window window) {
         return sum(last(window.ticks())).share();
     }
 
     /** @param expected the link is likely to overflow, so a moment's loss is proof, even at a site with one channel */
     @Nullable
-    Loss find(boolean expected) {
+    SharedLoss find(boolean expected) {
         for (Window window : Window.values()) {
-            Loss loss = covers(window) && (expected || window != Window.EXPECTED) ? find(window, expected) : null;
+            SharedLoss loss = covers(window) && (expected || window != Window.EXPECTED) ? find(window, expected) : null;
             if (loss != null) {
                 return loss;
             }
@@ -108,7 +102,7 @@ final class CongestionGauge {
         return null;
     }
 
-    private @Nullable Loss find(Window window, boolean expected) {
+    private @Nullable SharedLoss find(Window window, boolean expected) {
         List<Tick> span = last(window.ticks());
         for (int from = span.size() - window.partTicks; from >= 0; from -= window.partTicks) {
             List<Tick> part = span.subList(from, from + window.partTicks);
@@ -131,7 +125,8 @@ final class CongestionGauge {
         // high.
         long arrivedKbps =
                 Math.max(newest().totalBytes() - before.totalBytes(), leastBytes(measured)) * 8_000 / elapsedUs;
-        return new Loss(window, share, whole.lost, loadKbps, Math.min(arrivedKbps, (long) (loadKbps * (1 - share))));
+        return new SharedLoss(
+                window, share, whole.lost, loadKbps, Math.min(arrivedKbps, (long) (loadKbps * (1 - share))));
     }
 
     /** The switch's counters stand still while its rules are being mended. */

@@ -26,6 +26,7 @@ class CongestionControlTest {
         IntToDoubleFunction feedLoss = channel -> 0;
         double linkShare = 10;
         long monitoredKbps = Long.MAX_VALUE;
+        long otherKbps;
         int drainTicks;
         boolean cutOff;
         boolean countsBytes = true;
@@ -71,7 +72,7 @@ class CongestionControlTest {
         private Arrivals carry() {
             long offeredKbps =
                     last(loads, 1 + drainTicks).stream().max(Long::compare).orElseThrow();
-            double carried = Math.min(1, linkShare * needKbps / offeredKbps);
+            double carried = Math.min(1, linkShare * needKbps / (offeredKbps + otherKbps));
             List<Arrivals.Count> counts = new ArrayList<>();
             for (int channel = 1; channel <= channels; channel++) {
                 int sent = (int) (offeredKbps / KBPS_PER_DATAGRAM_A_TICK / channels + random.nextDouble());
@@ -99,6 +100,19 @@ class CongestionControlTest {
         assertThat(site.run(2).loadOfLink()).isBetween(0.8, 1.0);
         assertThat(site.run(15).cuts).isEqualTo(1);
         assertThat(site.loadOfLink()).isBetween(0.8, 1.0);
+    }
+
+    /** Each cut's room is shared with the other traffic, so the first only lessens the loss. */
+    @ParameterizedTest
+    @CsvSource({"40, 2.5, 2.0, 3", "40, 1.25, 0.75, 3", "40, 2.5, 2.25, 8", "6, 2.5, 2.0, 8"})
+    void aQueueThatOtherTrafficFillsIsFitted(int channels, double linkShare, double otherShare, int withinS) {
+        Site site = new Site(channels, 1);
+        site.linkShare = linkShare;
+        site.otherKbps = (long) (otherShare * site.needKbps);
+        double roomKbps = (linkShare - otherShare) * site.needKbps;
+
+        assertThat(site.run(withinS).loadKbps / roomKbps).isBetween(0.5, 1.0);
+        assertThat(site.run(12).loadKbps / roomKbps).isBetween(0.5, 1.0);
     }
 
     @Test
