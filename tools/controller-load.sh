@@ -7,6 +7,7 @@
 #   CONTROLLERS      how many there are (default 3), with four shards for each
 #   CONTROLLERS_UP   one fewer kills a controller before measuring
 #   PLAY_OPTS        extra options for the sites, such as --lanes 20 --standbys 0
+#   FLEET_OPTS       options for the scenario, such as --sites 6000 --seed 7
 #   CONTROLLER_CORES cores for each controller (default 4)
 #   SITE_CORES       cores for the sites (default 4)
 #   SITE_HEAP        their heap (default 6g), and SITE_OPTS their extra JVM options
@@ -57,7 +58,8 @@ mkdir "$out"
 "$tiercast" keys create "$out/keys" "${founders[@]}" > /dev/null
 "$tiercast" keys enrol "$out/keys" agent sites --sites all > /dev/null
 for ((i = 0; i < count; i++)); do
-  "$tiercast" synthetic init "$scenario" --keys "$out/keys/controller-$i" --data "$out/data-$i" --shards $((4 * count)) &
+  # shellcheck disable=SC2086 # the extra options are a list of words
+  "$tiercast" synthetic init "$scenario" ${FLEET_OPTS:-} --keys "$out/keys/controller-$i" --data "$out/data-$i" --shards $((4 * count)) &
 done
 wait
 
@@ -72,7 +74,7 @@ sleep 7
 
 # shellcheck disable=SC2086 # the extra options are a list of words
 TIERCAST_JAVA_OPTS="-XX:-UseParallelGC -XX:+UseZGC -Xms${SITE_HEAP:-6g} -Xmx${SITE_HEAP:-6g} ${SITE_OPTS:-} -XX:+AlwaysPreTouch" \
-  pinned "$count" synthetic play "$scenario" --keys "$out/keys/sites" --cluster "$out/keys/cluster.json" --settle-s 12 ${PLAY_OPTS:-} \
+  pinned "$count" synthetic play "$scenario" ${FLEET_OPTS:-} --keys "$out/keys/sites" --cluster "$out/keys/cluster.json" --settle-s 12 ${PLAY_OPTS:-} \
   "${listeners[@]}" > "$out/figures.json" 2> "$out/sites.log" &
 sites=$!
 await() { until grep -qs "$1" "$out/sites.log"; do kill -0 $sites; sleep 0.1; done; }

@@ -39,8 +39,12 @@ public final class SyntheticCommand {
         @Mixin
         private FleetSizeOption sites;
 
+        @Option(names = "--seed", paramLabel = "N", description = "In place of the scenario's. Give init and play the same.")
+        private @Nullable Long seed;
+
         Scenario scenario() {
-            return sites.applyTo(Scenario.load(file));
+            Scenario scenario = sites.applyTo(Scenario.load(file));
+            return seed == null ? scenario : scenario.withSeed(seed);
         }
     }
 

@@ -40,6 +40,8 @@ class SyntheticSitesIT {
                     .json();
 
             assertThat(figures.at("/tune_ms/n").asInt()).isPositive();
+            assertThat(figures.at("/calm/store_ms/n").asInt()).isPositive();
+            assertThat(figures.get("store_p99_by_second_ms")).hasSize(4);
             assertThat(figures.get("slowest_site_by_cut_ms")).hasSize(2);
             assertThat(figures.get("cuts_unanswered").asInt()).isZero();
             JsonNode status = tiercast.run("status", "--cluster=keys/cluster.json", "--json")

@@ -73,7 +73,7 @@ final class SyntheticLane implements ControllerLinks.Listener {
     private final List<SyntheticSite> inTurn;
     private final ControllerLinks links = new ControllerLinks(this);
     private final List<ControllerLinks> standing = new ArrayList<>();
-    private Tally tally = new Tally();
+    private Tally tally = new Tally(Long.MAX_VALUE);
     private long nextBeatNanos;
     private int beats;
 
@@ -132,9 +132,9 @@ final class SyntheticLane implements ControllerLinks.Listener {
     }
 
     /** Hands over what has been counted, and starts again. */
-    Tally takeTally() {
+    Tally takeTally(long nowNanos) {
         Tally taken = tally;
-        tally = new Tally();
+        tally = new Tally(nowNanos);
         return taken;
     }
 

@@ -1,5 +1,7 @@
 package tv.tiercast.lab.synthetic;
 
+import java.util.stream.LongStream;
+import java.util.TreeMap;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -124,6 +126,7 @@ public final class SyntheticRun {
             figures.put(
                     "slowest_site_by_cut_ms",
                     total.slowestUsByCut.values().stream().map(us -> us / 1000).toList());
+            putStores(total);
             figures.put("refused", total.refused);
             figures.put("unanswered", sum(SyntheticSite::unanswered));
             figures.put("cuts_unanswered", sum(site -> site.awaitsFit() ? 1 : 0));
@@ -133,6 +136,28 @@ public final class SyntheticRun {
             figures.put("repeated_appends", total.repeats);
             result.complete(figures);
         });
+    }
+
+    private void putStores(Tally total) {
+        List<Long> seconds = LongStream.range(0, (long) scenario.durationS()).boxed().toList();
+        Map<Boolean, List<Long>> byBurst = seconds.stream().collect(Collectors.partitioningBy(this::isInABurst));
+        figures.put("calm", storesIn(total, byBurst.getOrDefault(false, List.of())));
+        figures.put("burst", storesIn(total, byBurst.getOrDefault(true, List.of())));
+        figures.put("store_p99_by_second_ms", seconds.stream().map(second -> total.storesIn(second).percentileMs(99)).toList());
+        figures.put("unstored", sum(SyntheticSite::unstored));
+    }
+
+    private boolean isInABurst(long second) {
+        return scenario.events().stream()
+                .anyMatch(event -> event.action() instanceof Action.Tune tune
+                        && second + 1 > event.atS()
+                        && second < event.atS() + Math.max(tune.overS(), 0.001));
+    }
+
+    private static Map<String, Object> storesIn(Tally total, List<Long> seconds) {
+        Waits stores = new Waits();
+        seconds.forEach(second -> stores.add(total.storesIn(second)));
+        return new TreeMap<>(Map.of("records_per_s", stores.count() / Math.max(1, seconds.size()), "store_ms", percentiles(stores)));
     }
 
     private void prepare(Event event) {
@@ -215,8 +240,9 @@ public final class SyntheticRun {
     }
 
     private Tally tally() {
-        Tally total = new Tally();
-        askAll((lane, sites) -> lane.takeTally()).forEach(total::add);
+        long nowNanos = loop.nowNanos();
+        Tally total = new Tally(nowNanos);
+        askAll((lane, sites) -> lane.takeTally(nowNanos)).forEach(total::add);
         return total;
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.synthetic;
 
+import tv.tiercast.core.chain.Steps;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ final class SyntheticSite implements SyntheticWorld {
     private final SiteSteward steward;
     private final InstantForwarder forwarder = new InstantForwarder();
     private final TimedRequests requests = new TimedRequests();
+    private final TimedStores stores = new TimedStores();
     private SiteTerms.@Nullable Wanted settings;
     private long clockId;
     private long keysVersion;
@@ -69,6 +71,10 @@ final class SyntheticSite implements SyntheticWorld {
 
     int unanswered() {
         return requests.size();
+    }
+
+    int unstored() {
+        return stores.size();
     }
 
     boolean awaitsFit() {
@@ -214,6 +220,7 @@ final class SyntheticSite implements SyntheticWorld {
 
     @Override
     public void send(SiteAppend append, boolean repeat) {
+        append.getStepsList().forEach(step -> stores.onSent(Steps.versionOf(step), lane.nowNanos()));
         lane.tally().appends++;
         lane.tally().repeats += repeat ? 1 : 0;
         lane.links().toLeader(header().setAppend(append).build());
@@ -277,6 +284,7 @@ final class SyntheticSite implements SyntheticWorld {
             throw new OperationFailedException(
                     "the controllers reject a step of site " + id + ": " + receipt.getDetail());
         }
+        stores.onStored(receipt.getStoredVersion(), sentNanos -> lane.tally().stored(sentNanos, lane.nowNanos()));
         steward.onReceipt(receipt, nowMs());
     }
 
