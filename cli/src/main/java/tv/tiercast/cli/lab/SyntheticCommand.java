@@ -39,7 +39,10 @@ public final class SyntheticCommand {
         @Mixin
         private FleetSizeOption sites;
 
-        @Option(names = "--seed", paramLabel = "N", description = "In place of the scenario's. Give init and play the same.")
+        @Option(
+                names = "--seed",
+                paramLabel = "N",
+                description = "In place of the scenario's. Give init and play the same.")
         private @Nullable Long seed;
 
         Scenario scenario() {

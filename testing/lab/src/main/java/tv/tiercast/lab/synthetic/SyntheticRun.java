@@ -1,7 +1,5 @@
 package tv.tiercast.lab.synthetic;
 
-import java.util.stream.LongStream;
-import java.util.TreeMap;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,12 +9,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.client.OperatorClient;
@@ -139,11 +139,16 @@ public final class SyntheticRun {
     }
 
     private void putStores(Tally total) {
-        List<Long> seconds = LongStream.range(0, (long) scenario.durationS()).boxed().toList();
+        List<Long> seconds =
+                LongStream.range(0, (long) scenario.durationS()).boxed().toList();
         Map<Boolean, List<Long>> byBurst = seconds.stream().collect(Collectors.partitioningBy(this::isInABurst));
         figures.put("calm", storesIn(total, byBurst.getOrDefault(false, List.of())));
         figures.put("burst", storesIn(total, byBurst.getOrDefault(true, List.of())));
-        figures.put("store_p99_by_second_ms", seconds.stream().map(second -> total.storesIn(second).percentileMs(99)).toList());
+        figures.put(
+                "store_p99_by_second_ms",
+                seconds.stream()
+                        .map(second -> total.storesIn(second).percentileMs(99))
+                        .toList());
         figures.put("unstored", sum(SyntheticSite::unstored));
     }
 
@@ -157,7 +162,8 @@ public final class SyntheticRun {
     private static Map<String, Object> storesIn(Tally total, List<Long> seconds) {
         Waits stores = new Waits();
         seconds.forEach(second -> stores.add(total.storesIn(second)));
-        return new TreeMap<>(Map.of("records_per_s", stores.count() / Math.max(1, seconds.size()), "store_ms", percentiles(stores)));
+        return new TreeMap<>(
+                Map.of("records_per_s", stores.count() / Math.max(1, seconds.size()), "store_ms", percentiles(stores)));
     }
 
     private void prepare(Event event) {

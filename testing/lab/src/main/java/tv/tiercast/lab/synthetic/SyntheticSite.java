@@ -1,10 +1,10 @@
 package tv.tiercast.lab.synthetic;
 
-import tv.tiercast.core.chain.Steps;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.SiteSteward;
+import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;

@@ -1,6 +1,7 @@
 package tv.tiercast.lab.synthetic;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.Map;
 import java.util.TreeMap;
 import tv.tiercast.lab.summary.Waits;
