@@ -37,3 +37,6 @@ We looked for the same trick for lowering, and found none on paper: starting suc
 
 - The model first lost a heard raise under the new rule for fallbacks. Its base moved only in a step of its own, whereas a real append of a record always names its opening as delivered. The model now does that too.
 - The fuzzer (`lone` 49) found a ledger above its budget. Giving some members of a group a lower tier *adds* a group, so no record but the fit may follow those lowerings.
+- The lab's checker knew only the log that came with a grant, so a living owner's roll-forward looked like an opening that raises. The simulation now shows it the steps up to the opening's `source`. That first missed restores (`restore` 8100032, 8100073, 8100123).
+- `source` first counted a fallback's number, which a stored record can share (`default` 8100129). It is now a version of the chain.
+- The fuzzer's judge took an opening for a cut only if it lowered the log's base, which may now lack an admission (`default` 810610). It may also be a cut of the log's end.

@@ -39,7 +39,7 @@
 /* Every step that was sent. An opening has no parent. */
 int step[STEPS];
 byte parent[STEPS];
-byte source[STEPS]; /* the newest number that went into it */
+byte source[STEPS]; /* the newest version that went into it */
 bit early[STEPS];
 bit inTail[STEPS];
 byte steps;
@@ -93,7 +93,7 @@ byte heardTier = 1;
 byte answer;
 
 byte records, claims, restarts, fallbacks;
-hidden int i, sure, newest, uncut, tier, result, fate, fellBack;
+hidden int i, sure, newest, uncut, tier, result, fate, fellBack, origin;
 hidden byte unique, keepsHeard, keepsAnswer, keepsRefusal, followed, unraised, obeys;
 
 #define SHOWN (fallback -> fallback : table)
@@ -194,11 +194,12 @@ inline open(a) {
 #else
     result = LEDGER(next[a], epoch[a], tier, next[a], fate, revision[a]);
 #endif
+    origin = MAX(i, (newest == logEnd[a] -> logSource[a] : 0));
     propose(a, result, 0, 0);
 #ifdef BUG_FORGETS_THE_SOURCE
     source[steps - 1] = 0;
 #else
-    source[steps - 1] = MAX(VERSION(sure), (newest == logEnd[a] -> logSource[a] : 0));
+    source[steps - 1] = origin;
 #endif
     role[a] = OPENING
 }

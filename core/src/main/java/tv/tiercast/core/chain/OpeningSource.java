@@ -16,7 +16,7 @@ import tv.tiercast.protocol.ledger.Change;
  * @param ledger has every request that may have been delivered
  * @param lowerings what a delivered cut has done, and the ledger has missed
  * @param sure the newest ledger that is known to have been delivered
- * @param number the newest that went into it, as {@link ChainStep#getSource} keeps it
+ * @param number the newest version that went into it, as {@link ChainStep#getSource} keeps it
  * @param rollsForward whether it has steps that the table lacks
  * @param fromLog whether those come from the log
  */
@@ -35,11 +35,10 @@ record OpeningSource(
             return ofLog(log, table, delivered, fellBack);
         }
         if (sent == null) {
-            return new OpeningSource(delivered, List.of(), delivered, delivered.version(), false, false);
+            return new OpeningSource(delivered, List.of(), delivered, table.version(), false, false);
         }
-        long number = Math.max(sent.version(), delivered.version());
         return new OpeningSource(
-                sent, fellBack ? lowerings(sent, delivered) : List.of(), delivered, number, true, false);
+                sent, fellBack ? lowerings(sent, delivered) : List.of(), delivered, sent.version(), true, false);
     }
 
     private static OpeningSource ofLog(Chain log, Ledger table, Ledger delivered, boolean fellBack) {
@@ -55,7 +54,7 @@ record OpeningSource(
                 end,
                 takesLower ? lowerings(end, delivered) : List.of(),
                 tableIsOld ? log.base() : delivered,
-                Math.max(logged, delivered.version()),
+                Math.max(logged, table.version()),
                 true,
                 true);
     }

@@ -142,7 +142,9 @@ final class ChainJudge {
             require(
                     entry.version() <= beforeVersion
                             || entry.loadKbps() <= site.shard.declaredKbps
-                            || isCut(chain.at(parent), chain.at(entry.version())),
+                            || isCut(chain.at(parent), chain.at(entry.version()))
+                            || (entry.step().hasOpening()
+                                    && isCut(loggedBefore.get(entry.version()), chain.at(entry.version()))),
                     "stored above the declared figure",
                     entry.version());
             parent = entry.version();

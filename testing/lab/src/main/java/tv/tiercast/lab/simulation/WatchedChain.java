@@ -107,7 +107,7 @@ final class WatchedChain {
     private void noteSource(SiteGrant grant, long source, long deliveredVersion) {
         List<ChainStep> granted = grant.getChain().getTailList();
         boolean fromGrant = grant.hasChain()
-                ? source >= endOf(grant.getChain())
+                ? source == endOf(grant.getChain())
                         || (!granted.isEmpty() && source == granted.get(0).getSource())
                 : source <= deliveredVersion;
         if (fromGrant) {
