@@ -62,6 +62,7 @@ final class ShardLeader {
     }
 
     void end() {
+        inbox.setQuiet(false);
         ended = true;
     }
 
@@ -146,6 +147,7 @@ final class ShardLeader {
         turnQueued = false;
         post.beginTurn();
         WriteTurns.Batch batch = turns.next(replica.loop().nowNanos());
+        inbox.setQuiet(turns.isQuiet());
         if (batch.entry.getWritesCount() > 0 || !awaitingProof.isEmpty()) {
             propose(batch);
         }
