@@ -123,6 +123,7 @@ Read these first. They shaped the product most.
 - [full-forwarder-disk](full-forwarder-disk.md): A forwarder with a full disk goes on from memory.
 - [full-switch](full-switch.md): A cut always gets through a driven switch.
 - [measured-upstream-loss](measured-upstream-loss.md): The forwarder counts each group's loss, in place of a vote among viewers.
+- [inferring-a-reading](inferring-a-reading.md): Loss that several channels share becomes a link reading, on trial.
 - [flow-notes](flow-notes.md): What a bridge remembers for the next forwarder, and for `--rejoin`.
 - [leave-time](leave-time.md): How long a left group costs its rate, and how a challenge proves fast leave.
 - [one-igmp-host](one-igmp-host.md): The forwarder speaks IGMP for drivers too, with the code that serves the bridge.
@@ -231,6 +232,7 @@ Read these first. They shaped the product most.
 - [judging-the-checks](judging-the-checks.md): A second reader's verdict on each check that could not fail, or had been changed.
 - [the-labs-cost](the-labs-cost.md): What the lab's viewers cost, and when a run is no measurement.
 - [a-link-for-each-site](a-link-for-each-site.md): How the lab gives the controllers a real fleet's 6,000 links without a thread for each.
+- [judging-where-the-history-lies](judging-where-the-history-lies.md): Site hosts judge their own parts, and the costly rules look only at what a record can change.
 
 ## Bugs
 

@@ -10,6 +10,15 @@ public final class Reasons {
 
     private Reasons() {}
 
+    /** The viewer protocol has fewer reasons than the ledger. */
+    public static Reason toldToViewer(Reason reason) {
+        return switch (reason) {
+            case SHARED_PORT -> Reason.OWN_LINK;
+            case TIER_DEAD, STREAMS_CHANGED -> Reason.CATALOG;
+            default -> reason;
+        };
+    }
+
     /** A phrase in which "it" is the viewer. */
     public static String describe(Reason reason) {
         return switch (reason) {
@@ -25,6 +34,8 @@ public final class Reasons {
             case RECOVERY -> "the budget has room for it again";
             case TRIAL -> "a trial, as it cannot measure spare capacity";
             case CATALOG -> "the configuration changed";
+            case TIER_DEAD -> "its tier stopped reaching the site, as when an encoder fails";
+            case STREAMS_CHANGED -> "the streams that reach its site changed, as when an encoder returns";
             case LEFT -> "it left";
             case EXPIRED -> "it was silent for 260 s";
             case STOPPED -> "an operator has stopped it";

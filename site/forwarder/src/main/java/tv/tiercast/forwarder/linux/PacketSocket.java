@@ -61,6 +61,11 @@ public final class PacketSocket implements AutoCloseable {
         return socket.receive(packet, true);
     }
 
+    /** The same, without waiting. */
+    public boolean poll(ByteBuffer packet) {
+        return socket.receive(packet, false);
+    }
+
     /** The same, but returns the index of the packet's interface, or 0 if none came. */
     public int receiveFromAny(ByteBuffer packet) {
         byte[] sender = new byte[20];
