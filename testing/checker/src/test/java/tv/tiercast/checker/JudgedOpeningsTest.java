@@ -157,7 +157,7 @@ class JudgedOpeningsTest {
     @CsvSource({"true, true, true", "false, true, false", "true, false, false"})
     void butOneThatWasStoredBeforeTheForwardersRestartCountsAsMadeBeforeTheCut(
             boolean restarts, boolean stored, boolean allowed) {
-        Story story = chainOfTwo().budget(20_000).linkReads(20_000).delivers().asks(2, 3);
+        Story story = chainOfTwo().asks(2, 3);
         story = stored ? story.commits(holds(2, 3, 400, REQUESTED)) : story;
         story.grants().linkReads(800);
         story = restarts ? story.restartsForwarder("kept").returnsWithItsTable() : story;
