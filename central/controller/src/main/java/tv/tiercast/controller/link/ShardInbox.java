@@ -46,7 +46,6 @@ public final class ShardInbox {
     private final AtomicBoolean dueOnBeat = new AtomicBoolean();
     private final AtomicBoolean dueAtLeisure = new AtomicBoolean();
     private volatile long nextBeatNanos = Long.MIN_VALUE;
-    private boolean quiet;
 
     public ShardInbox(Loop loop, Receiver receiver, Counters counters) {
         this.loop = loop;
@@ -58,7 +57,7 @@ public final class ShardInbox {
         return backlog.get() >= MAX_WEIGHT;
     }
 
-    /** Any thread may call it. Records wait for the next {@link Beat} if others came in this one, unless the shard is quiet. */
+    /** Any thread may call it. Records wait for the next {@link Beat} if others came in this one. */
     public void offer(AgentLink link, List<FromSite> messages, boolean urgent) {
         long waiting = backlog.get();
         if (waiting >= MAX_WEIGHT) {
@@ -78,11 +77,6 @@ public final class ShardInbox {
         }
     }
 
-    /** Call it on the shard's loop. */
-    public void setQuiet(boolean quiet) {
-        this.quiet = quiet;
-    }
-
     /** Hands the receiver one turn's worth of what waits. Call it on the shard's loop. */
     public void deliver() {
         long weight = 0;
@@ -91,7 +85,7 @@ public final class ShardInbox {
             if (parcel == null) {
                 return;
             }
-            if (parcel.hasSteps && !quiet && !dueOnBeat.get()) {
+            if (parcel.hasSteps && !dueOnBeat.get()) {
                 // More are likely. Set from here, the timer spares their link's loop from waking this one to set it.
                 nextBeatNanos = Beat.after(loop.nowNanos(), 1);
                 deliverAt(nextBeatNanos, dueOnBeat);

@@ -62,7 +62,6 @@ final class ShardLeader {
     }
 
     void end() {
-        inbox.setQuiet(false);
         ended = true;
     }
 
@@ -147,7 +146,6 @@ final class ShardLeader {
         turnQueued = false;
         post.beginTurn();
         WriteTurns.Batch batch = turns.next(replica.loop().nowNanos());
-        inbox.setQuiet(turns.isQuiet());
         if (batch.entry.getWritesCount() > 0 || !awaitingProof.isEmpty()) {
             propose(batch);
         }

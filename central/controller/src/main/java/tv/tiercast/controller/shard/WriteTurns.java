@@ -15,8 +15,7 @@ import tv.tiercast.controller.wire.SiteWrite;
 /**
  * Which of the sites' writes go in a leader's next entry.
  *
- * <p>Sites take turns, one write at a time. Budget work is proposed at once. So is all else while the shard is quiet, and
- * otherwise once in each {@link Beat}.
+ * <p>Sites take turns, one write at a time. Budget work is proposed at once, and all else once in each {@link Beat}.
  */
 final class WriteTurns {
     private static final int ENTRY_WRITES = 256;
@@ -25,21 +24,11 @@ final class WriteTurns {
     /** This paces a fleet-wide takeover, since every replica builds two ledgers from an opening. */
     static final int OPENING_BYTES_PER_BEAT = 64 << 10;
 
-    /** Below 500 writes a second, few would share an entry, so the beat would save little and cost each about 2 ms. */
-    private static final int QUIET_WRITES = 50;
-
-    private static final int COUNTED_BEATS = 20;
-
     /** A site whose haste has changed is passed over when its turn comes. */
     private final Map<Haste, ObjectLinkedOpenHashSet<StoredSite>> lines = new EnumMap<>(Haste.class);
 
     private long routineAtNanos = Long.MIN_VALUE;
     private long openingsAtNanos = Long.MIN_VALUE;
-
-    // The writes since the count began, and those of the count before.
-    private long countEndsNanos = Long.MIN_VALUE;
-    private int counted;
-    private int countedBefore;
 
     WriteTurns() {
         for (Haste haste : Haste.values()) {
@@ -79,23 +68,9 @@ final class WriteTurns {
                         : Beat.after(nowNanos, Math.max(1, batch.bytes / OPENING_BYTES_PER_BEAT));
             }
             batch.fill(Haste.ON_THE_BEAT, ENTRY_BYTES);
-            count(Math.max(1, batch.entry.getWritesCount()), nowNanos);
-            routineAtNanos = waits(Haste.ON_THE_BEAT) || isQuiet() ? nowNanos : Beat.after(nowNanos, 1);
+            routineAtNanos = waits(Haste.ON_THE_BEAT) ? nowNanos : Beat.after(nowNanos, 1);
         }
         return batch;
-    }
-
-    boolean isQuiet() {
-        return Math.max(counted, countedBefore) < QUIET_WRITES;
-    }
-
-    private void count(int writes, long nowNanos) {
-        if (nowNanos >= countEndsNanos) {
-            countedBefore = counted;
-            counted = 0;
-            countEndsNanos = Beat.after(nowNanos, COUNTED_BEATS);
-        }
-        counted += writes;
     }
 
     private boolean waits(Haste haste) {
