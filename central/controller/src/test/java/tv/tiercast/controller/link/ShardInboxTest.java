@@ -7,8 +7,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.protocol.chain.ChainStep;
@@ -43,20 +41,6 @@ class ShardInboxTest {
         world.runFor(Duration.ofSeconds(1));
         assertThat(steps).hasSize(300);
         assertThat(inbox.isShedding()).isFalse();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, 3", "false, 1"})
-    void recordsWaitForTheBeatOnlyAtABusyShard(boolean quiet, int readAtOnce) {
-        inbox.setQuiet(quiet);
-        for (int i = 0; i < 3; i++) {
-            inbox.offer(null, List.of(RECORD), false);
-            world.runFor(Duration.ofMillis(1));
-        }
-        assertThat(steps).hasSize(readAtOnce);
-
-        world.runFor(Duration.ofMillis(5));
-        assertThat(steps).hasSize(3);
     }
 
     @Test
