@@ -40,3 +40,33 @@ We looked for the same trick for lowering, and found none on paper: starting suc
 - The lab's checker knew only the log that came with a grant, so a living owner's roll-forward looked like an opening that raises. The simulation now shows it the steps up to the opening's `source`. That first missed restores (`restore` 8100032, 8100073, 8100123).
 - `source` first counted a fallback's number, which a stored record can share (`default` 8100129). It is now a version of the chain.
 - The fuzzer's judge took an opening for a cut only if it lowered the log's base, which may now lack an admission (`default` 810610). It may also be a cut of the log's end.
+
+## What it gained
+
+We played `scenarios/calm-cuts.yaml` on 32 cores that ran nothing else of ours, with the nodes' folders in memory: 100 sites of 667 viewers, a round trip of 10 ms, and no fault. The builds took turns, and no run broke a promise. Times are in ms.
+0.7.0 shared each lane's links to the controllers, and the later builds had 200 links, one for each owner and standby. A bare datagram to two controllers' disks and back took 10.4.
+
+| | 0.7.0 (`c43c65e3`) | One commit (`c13ad030`) |
+|---|---|---|
+| Joins and channel changes, p50 | 40.3, 35.3, 32.1 | 16.5, 14.3, 14.2 |
+| The same, p99 | 130, 84, 51 | 70, 72, 31 |
+| A link's cut, p99 | 51, 25, 19 | 35, 24, 20 |
+| Controllers' cores | 3.6, 3.2, 2.5 | 3.9, 3.3, 3.2 |
+| Seconds that the cores waited for their host | 227, 55, 29 | 195, 67, 8 |
+
+The host was busy during the first two pairs, so only the third met the goal of 15 and 32. The controllers' cores did not fall, but the two sides had different links, so this says nothing of the second append's cost.
+
+## The beat
+
+A leader proposes routine writes once in 5 ms, though the first after a pause goes at once. We tried letting a shard with under 500 writes a second wait for no beat at all (`bb73bb6f`).
+
+| | With the beat (`270de10a`) | Without |
+|---|---|---|
+| Joins and channel changes, p50 | 13.8, 13.8, 13.4 | 13.8, 13.2, 13.4 |
+| The same, p99 | 34.0, 30.0, 30.7 | 31.3, 27.4, 27.0 |
+| Controllers' cores | 3.0, 2.9, 2.6 | 3.1, 2.6, 2.7 |
+| Seconds that the cores waited for their host | 88, 10, 0.5 | 40, 0.9, 1.4 |
+
+We had expected 2.5 ms at the median, and got none, since most requests already find their shard idle. The p99 gained 3 ms, and a full-size shard, which is never that quiet, would gain nothing.
+It was taken out again, because it failed `DeclarationTest.aCutDoesNotWaitOutTheUsualSilenceOfAHungLeader`. Of 20 moments at which the leader hung, 19 took 13 to 18 ms as before, and the test's own took 106.
+There the leader hung with entries on their way to a follower. Our guess from the log is that the follower had yet to apply the joins, and so did not take the declaration for a cut. If so, that window exists with the beat too.

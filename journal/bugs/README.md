@@ -320,6 +320,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [one-upgraded-controller-stops-the-others](one-upgraded-controller-stops-the-others.md): One upgraded controller stopped the other two.
 - [open-gop-h264-splice](open-gop-h264-splice.md): A move between open-GOP H.264 tiers showed wrong pictures.
 - [open-quote-drops-table-rows](open-quote-drops-table-rows.md): An open quotation mark dropped the rest of a table.
+- [unconfirmed-move-starts-no-hold-down](unconfirmed-move-starts-no-hold-down.md): A move whose confirmation was lost started no hold-down.
 - [opening-carries-out-what-nobody-was-told](opening-carries-out-what-nobody-was-told.md): An opening carried out what nobody had been told.
 - [opening-misses-web-players](opening-misses-web-players.md): An opening took web players that kept calling for silent.
 - [operators-cut-is-slow](operators-cut-is-slow.md): An operator's cut takes over a second while a controller fails.

@@ -27,6 +27,21 @@ final class TableCopy {
         NEWER
     }
 
+    /** How sure the agent can be that the copy has all that viewers were told. */
+    private enum Trust {
+        /** It has only seen what a restarted forwarder had, which may be an old disk. */
+        NONE,
+        /** The copy once had all that was delivered. What it lacks since, only another agent can have told. */
+        ONCE_WHOLE,
+        /** The forwarder has not restarted since an owner last installed a record or an opening. */
+        UNBROKEN;
+
+        /** After the agent has lost sight of the forwarder, or found that it has restarted. */
+        Trust broken() {
+            return this == UNBROKEN ? ONCE_WHOLE : this;
+        }
+    }
+
     private final ForwarderCalls calls;
     private final SiteLimits limits;
 
@@ -43,12 +58,7 @@ final class TableCopy {
     private boolean readsCohortRecords;
     private boolean mayLackFallback;
 
-    /** The forwarder has not restarted since an owner last installed a record or an opening. */
-    private boolean unbroken;
-
-    /** The copy has once had all that was delivered. What it lacks since, only another agent can have told. */
-    private boolean wasWhole;
-
+    private Trust trust = Trust.NONE;
     private boolean handedBack;
 
     /** The forwarder had less than this at the last read. */
@@ -95,11 +105,11 @@ final class TableCopy {
 
     /** Whether this is what the forwarder has, and viewers can have heard nothing later from it. */
     boolean isTrusted(boolean witnessMissing) {
-        return isAtForwarder() && (unbroken || (wasWhole && !witnessMissing));
+        return isAtForwarder() && (isUnbroken() || (trust == Trust.ONCE_WHOLE && !witnessMissing));
     }
 
     boolean isUnbroken() {
-        return unbroken;
+        return trust == Trust.UNBROKEN;
     }
 
     /** Whether the forwarder has shown on this link that it has all that the copy has. */
@@ -130,7 +140,7 @@ final class TableCopy {
     /** What this agent last sent as the owner, if a restarted forwarder lacks that but may have delivered it. */
     @Nullable
     Ledger unconfirmed() {
-        return unconfirmed != null && !unbroken && unconfirmed.version() > table.version() ? unconfirmed : null;
+        return unconfirmed != null && !isUnbroken() && unconfirmed.version() > table.version() ? unconfirmed : null;
     }
 
     /** The epoch of the table's owner if {@link #isWholeUnder} that, or else 0. */
@@ -142,7 +152,7 @@ final class TableCopy {
     /** Whether a log that ends under this epoch can add nothing: no owner has told of what it has beyond the table. */
     boolean isWholeUnder(long endEpoch) {
         return answeredEpochs.contains(endEpoch)
-                || (unbroken && endEpoch != 0 && endEpoch == table.owner().getEpoch());
+                || (isUnbroken() && endEpoch != 0 && endEpoch == table.owner().getEpoch());
     }
 
     /** The agent has proposed an opening from this table alone. The log may end with that, though it is never installed. */
@@ -198,7 +208,8 @@ final class TableCopy {
         confirmedVersion = delivered.version();
         ownVersion = sent.version();
         unconfirmed = sent.version() > delivered.version() ? sent : null;
-        wasWhole = true;
+        trust = Trust.ONCE_WHOLE;
+        fromDisk = false;
         answeredEpochs.clear();
         answeredEpochs.add(delivered.owner().getEpoch());
     }
@@ -208,7 +219,7 @@ final class TableCopy {
         calls.abandon();
         reads = 0;
         refilled = false;
-        unbroken = false;
+        trust = trust.broken();
         handedBack = false;
         read();
     }
@@ -264,8 +275,7 @@ final class TableCopy {
         table.applyInstalled(applied.getRecordsList());
         if (applied.getRecordsCount() > 0) {
             fallback = null;
-            unbroken = true;
-            wasWhole = true;
+            trust = Trust.UNBROKEN;
             fromDisk = false;
             mayLackFallback = false;
         }
@@ -302,8 +312,7 @@ final class TableCopy {
         if (!lacking) {
             take(theirs);
         }
-        unbroken = !lacking && !theirs.getReloaded() && !mayLackFallback;
-        wasWhole |= unbroken;
+        trust = lacking || theirs.getReloaded() || mayLackFallback ? trust.broken() : Trust.UNBROKEN;
         handedBack = !lacking;
         match = lacking ? Match.NEWER : Match.SAME;
         if (!refilled && !isShutOut() && lacking && mayRefill()) {

@@ -31,6 +31,22 @@ class ReopeningTest extends SiteThatPlans {
         HANG
     }
 
+    @Test
+    void aMoveWhoseConfirmationWasLostStartsItsHoldDown() {
+        rig.run(2_500);
+        rig.narrowLine(viewer, 800);
+        var deaf = rig.world.network().blockOneWay(List.of(rig.forwarder), List.of(rig.agent));
+        rig.await("its delivery", 100, () -> rig.holdings.get(1L).getKbps() == 800);
+        rig.run(100);
+        rig.world.network().resetLinks(rig.forwarder, rig.agent);
+        deaf.heal();
+
+        rig.run(11_000);
+        assertThat(controllers.ledger.owner().getEpoch()).isEqualTo(2);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
+        rig.await("the raise", 30_000, () -> viewer.assignment.getKbps() > 800);
+    }
+
     @ParameterizedTest
     @EnumSource
     void aRequestInFlightAtAnyMomentGetsOneAnswerAndOneEffect(Outage outage) {
