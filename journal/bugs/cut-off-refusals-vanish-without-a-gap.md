@@ -22,5 +22,7 @@ The tester `clerk`, a model, then found that a standby's refusals vanish too, if
 
 ## A gap at every new owner
 
-A tester then lost ten refusals of ten at a planned stop, with no gap. Now every grant but a site's first marks its minute, and the rule about cut-offs is deleted. `soTheyAreIfItIsReplacedBeforeAnyAlarm` passes.
+A tester then lost ten refusals of ten at a planned stop, with no gap. Now every grant to another process marks its minute, and the rule about cut-offs is deleted. `soTheyAreIfItIsReplacedBeforeAnyAlarm` passes.
 The price is that a quick takeover marks its shard's minute for all that shard's sites, as a slow one always did. Sending each refusal at once would save most of them, but never the last, so the gap would still be needed. A standby's refusals are still open.
+
+The first version marked every grant, and `RecordedNightTest` showed a false gap where an owner only reopened after its forwarder's return. That test allowed no gap at all. It now demands exactly one, in the minute of its agent's death.

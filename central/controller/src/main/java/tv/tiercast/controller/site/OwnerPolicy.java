@@ -84,6 +84,7 @@ final class OwnerPolicy {
                 .setReplaced(sameAgent ? "" : replaced)
                 .setFormerAddress(present.getViewerAddress())
                 .setSinceWallMs(host.node().clock().likeliestMs())
+                .setReopened(attach.getReopens() && attach.getFailedEpoch() == present.getEpoch())
                 .setClockId(clockId)
                 .setViewerAddress(attach.getViewerAddress());
     }

@@ -391,7 +391,7 @@ public final class StoredSite implements SiteView {
             owner = new OwnerContact(host, host.isLeading());
             policy.onGranted(id(), owner());
             survey.onNewOwner();
-            if (epoch != 0) {
+            if (epoch != 0 && !owner().getReopened()) {
                 // Only an owner reports its refusals, so its last ones go with it.
                 host.node().chronicler().onRefusalsMissed(id(), wallMs);
             }

@@ -173,7 +173,12 @@ class RecordedNightTest {
         assertThat(total.getUplinkLostS() + total.getUplinkLoweredS())
                 .as("no uplink is too small")
                 .isZero();
-        assertThat(past.gaps()).as("gaps after the first minute").allMatch(gap -> gap.getToMs() <= fromMs + 65_000);
+        assertThat(past.gaps())
+                .as("after the first minute, only that of each agent's death, whose last refusals nobody knows")
+                .filteredOn(gap -> gap.getToMs() > fromMs + 65_000)
+                .hasSize(ROUNDS)
+                .allMatch(gap -> gap.getToMs() - gap.getFromMs() == 60_000)
+                .allMatch(gap -> Math.abs((gap.getToMs() - fromMs) % 1_000_000 - 385_000) <= 35_000);
         assertEventsAreWhatViewersWereTold(History.open(store), past);
     }
 
