@@ -69,7 +69,7 @@ class ReleasedDataIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"})
     void dataFoldersOpenWhole(String version) throws Exception {
         ReleasedData.unpack(version, home);
         startControllers("data");
@@ -81,7 +81,7 @@ class ReleasedDataIT {
 
     /** A backup holds no assignments, so these can only come from the forwarder's folder. */
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"})
     void aBackupIsRestoredAndTheForwardersTablesAreAdopted(String version) throws Exception {
         ReleasedData.unpack(version, home);
         for (int n = 0; n < 3; n++) {
@@ -95,7 +95,7 @@ class ReleasedDataIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = "0.6.0")
+    @ValueSource(strings = {"0.6.0", "0.7.0"})
     void theHistoryTellsWhatItDid(String version) throws Exception {
         ReleasedData.unpack(version, home);
         List<JsonNode> told = new ArrayList<>();
