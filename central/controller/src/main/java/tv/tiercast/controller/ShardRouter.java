@@ -103,7 +103,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
             cluster.loop().every(ClusterClock.EXCHANGE_MS, MILLISECONDS, this::shareClockAndVitals);
         }
         lostSettings.onSettings(next.settings());
-        port.announce();
+        port.onDirectory(previous, next);
     }
 
     @Override

@@ -1,5 +1,8 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.protocol.CatalogFetcher;
+import tv.tiercast.protocol.site.CatalogNotice;
+import tv.tiercast.protocol.site.CatalogRequest;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,12 +36,29 @@ class LinkedAgent implements LinkHandler {
     ShardPresence presence = ShardPresence.getDefaultInstance();
     NetworkConfig catalog = NetworkConfig.getDefaultInstance();
     int topologiesHeard;
+    private final CatalogFetcher<Link> fetcher;
 
     LinkedAgent(Machine machine, int site) {
         this.site = site;
         this.machine = machine;
         this.platform = machine.boot();
         this.loop = platform.newLoop("lane");
+        this.fetcher = new CatalogFetcher<>(loop, loop, new CatalogFetcher.Listener<>() {
+            @Override
+            public void ask(Link link, CatalogRequest request) {
+                link.send(AgentFrame.newBuilder().setWantCatalog(request).build().toByteArray());
+            }
+
+            @Override
+            public void onCatalog(Link link, CatalogNotice notice, NetworkConfig named) {
+                catalog = named;
+            }
+
+            @Override
+            public void onMessage(Link link, ToSite message) {
+                LinkedAgent.this.onMessage(message);
+            }
+        });
         for (int id = 0; id < 4; id++) {
             new Redialer(platform.network(), TestCluster.member(id).siteAddress(), loop, 1000, this);
         }
@@ -72,7 +92,7 @@ class LinkedAgent implements LinkHandler {
     @Override
     public void onFrame(Link link, byte[] bytes) {
         ControllerFrame frame = parse(bytes);
-        catalog = frame.hasConfig() ? frame.getConfig() : catalog;
+        fetcher.onFrame(link, frame);
         topologiesHeard += frame.hasTopology() ? 1 : 0;
         if (frame.hasPresence()) {
             links.put(frame.getPresence().getController(), link);
@@ -84,12 +104,13 @@ class LinkedAgent implements LinkHandler {
                 presence = shard;
             }
         }
-        frame.getMessagesList().forEach(this::onMessage);
+        frame.getMessagesList().forEach(message -> fetcher.onMessage(link, message));
     }
 
     @Override
     public void onClose(Link link) {
         links.values().remove(link);
+        fetcher.onClose(link);
     }
 
     static ControllerFrame parse(byte[] bytes) {

@@ -1,5 +1,7 @@
 package tv.tiercast.cli.rehearsal;
 
+import tv.tiercast.protocol.CatalogContents;
+import tv.tiercast.runtime.Document;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -39,6 +41,7 @@ final class ShadowController implements LinkHandler {
     static final long BUDGET_KBPS = 100_000_000;
     static final NetworkConfig CATALOG = BuiltIn.network(100);
 
+    private static final Document CONTENTS = CatalogContents.documentOf(CATALOG);
     private static final long PRESENCE_MS = 50;
 
     /** Further than a site may run ahead of its controllers. */
@@ -130,7 +133,7 @@ final class ShadowController implements LinkHandler {
         agent = link;
         servingSinceMs = loop.nowMs();
         send(ControllerFrame.newBuilder()
-                .setConfig(CATALOG)
+                .setCatalog(CatalogContents.noticeOf(CATALOG.getVersion(), CONTENTS))
                 .setTopology(Topology.newBuilder()
                         .setVersion(1)
                         .setShardCount(1)
@@ -144,6 +147,9 @@ final class ShadowController implements LinkHandler {
         try {
             AgentFrame frame = AgentFrame.parseFrom(bytes);
             agentMs = frame.getNowMs();
+            if (frame.hasWantCatalog()) {
+                send(CatalogContents.answerWith(CONTENTS, Document.EMPTY));
+            }
             frame.getMessagesList().forEach(this::onMessage);
         } catch (InvalidProtocolBufferException e) {
             throw new UncheckedIOException(e);

@@ -2,8 +2,8 @@ package tv.tiercast.protocol;
 
 /** The version of the protocol between agents and controllers. Those with different versions refuse each other. */
 public final class SiteProtocol {
-    /** Releases up to 0.6.0 speak version 0. */
-    public static final int VERSION = 2;
+    /** Releases up to 0.6.0 speak version 0, and 0.7.0 speaks version 2. */
+    public static final int VERSION = 3;
 
     /** A summary that lists so many viewers as misranked may have left others out. */
     public static final int MOST_MISRANKED = 256;

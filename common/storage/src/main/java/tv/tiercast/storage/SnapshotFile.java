@@ -16,6 +16,10 @@ import tv.tiercast.runtime.DiskFile;
 public final class SnapshotFile {
     private static final int MAGIC = 0xD7534E50;
     private static final int FORMAT = 1;
+
+    /** The same layout, which releases up to 0.7.0 refuse. */
+    private static final int GUARDED_FORMAT = 2;
+
     private static final int HEADER_BYTES = 8;
     private static final int SYNC_STEP_BYTES = 512 << 10;
 
@@ -23,6 +27,15 @@ public final class SnapshotFile {
 
     /** Returns once the new contents are durable under that name. */
     public static void write(Disk disk, String name, List<ByteBuffer> chunks) throws IOException {
+        write(disk, name, chunks, FORMAT);
+    }
+
+    /** The same, in a folder that releases up to 0.7.0 would misread, and so must not open. */
+    public static void writeGuarded(Disk disk, String name, List<ByteBuffer> chunks) throws IOException {
+        write(disk, name, chunks, GUARDED_FORMAT);
+    }
+
+    private static void write(Disk disk, String name, List<ByteBuffer> chunks, int format) throws IOException {
         long bytes = chunks.stream()
                 .mapToLong(chunk -> Integer.BYTES + chunk.remaining())
                 .sum();
@@ -34,7 +47,7 @@ public final class SnapshotFile {
             file.truncate(0);
             Output out = new Output(file);
             out.putInt(MAGIC);
-            out.putInt(FORMAT);
+            out.putInt(format);
             for (ByteBuffer chunk : chunks) {
                 out.putInt(chunk.remaining());
                 out.put(chunk);
@@ -72,8 +85,8 @@ public final class SnapshotFile {
             throw new DamagedFileException(name, "it fails its checksum");
         }
         int format = in.getInt();
-        if (format != FORMAT) {
-            throw new IOException(name + " is in snapshot format " + format + "; this release reads format " + FORMAT);
+        if (format != FORMAT && format != GUARDED_FORMAT) {
+            throw new IOException(name + " is in snapshot format " + format + "; this release reads up to " + GUARDED_FORMAT);
         }
         List<ByteBuffer> chunks = new ArrayList<>();
         while (in.position() < checkedBytes) {

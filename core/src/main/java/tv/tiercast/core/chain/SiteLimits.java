@@ -153,7 +153,7 @@ final class SiteLimits {
         }
         return obstacleTo(delivered) == FallbackObstacle.NO_OBSTACLE
                 ? new EarlyCut(
-                        delivered, budget, requireNonNull(world.settings()).catalog())
+                        delivered, budget, requireNonNull(world.catalogOf(delivered.configVersion())))
                 : null;
     }
 
@@ -165,8 +165,8 @@ final class SiteLimits {
         if (now.slowDisk()) {
             return FallbackObstacle.SLOW_DISK;
         }
-        SiteTerms.Wanted settings = world.settings();
-        return settings != null && FallbackPlanner.knows(delivered, settings.catalog())
+        Lineup own = world.catalogOf(delivered.configVersion());
+        return own != null && FallbackPlanner.knows(delivered, own)
                 ? FallbackObstacle.NO_OBSTACLE
                 : FallbackObstacle.OTHER_CATALOG;
     }

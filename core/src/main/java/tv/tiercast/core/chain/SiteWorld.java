@@ -32,7 +32,13 @@ public interface SiteWorld {
     /** The newest catalog, with the site's entry in the same version; null until they have come. */
     SiteTerms.@Nullable Wanted settings();
 
-    /** That catalog, or else the one that the forwarder has kept for an agent that starts while it is cut off. */
+    /** The catalog of this version, if it is known. A cut is planned under its table's own, so that it waits for no change. */
+    default @Nullable Lineup catalogOf(long version) {
+        SiteTerms.Wanted settings = settings();
+        return settings == null || settings.catalog().version() != version ? null : settings.catalog();
+    }
+
+    /** The newest catalog, or else the one that the forwarder has kept for an agent that starts while it is cut off. */
     default @Nullable Lineup lastCatalog() {
         SiteTerms.Wanted settings = settings();
         return settings == null ? null : settings.catalog();

@@ -1,5 +1,9 @@
 package tv.tiercast.agent;
 
+import tv.tiercast.protocol.CatalogContents;
+import tv.tiercast.runtime.Document;
+import com.google.protobuf.ByteString;
+import tv.tiercast.protocol.site.CatalogRequest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -141,6 +145,7 @@ final class ScriptedControllers {
     final Map<Long, Link> linkOfClock = new HashMap<>();
     long ownerHeardMs;
     private final Map<Link, Long> agentMs = new HashMap<>();
+    private final Map<ByteString, Document> catalogs = new HashMap<>();
     private long firstBidMs;
     private long bidMs;
     long siteMinusOwnMs;
@@ -210,9 +215,16 @@ final class ScriptedControllers {
     }
 
     private void sendCatalog(Link link) {
-        ControllerFrame.Builder frame = ControllerFrame.newBuilder().setConfig(network);
-        frame.getConfigBuilder().getChannelsBuilder(119).getTiersBuilder(0).setInvented(true);
-        send(link, frame);
+        NetworkConfig.Builder catalog = network.toBuilder();
+        catalog.getChannelsBuilder(119).getTiersBuilder(0).setInvented(true);
+        Document contents = CatalogContents.documentOf(catalog.build());
+        catalogs.put(contents.digest(), contents);
+        send(link, ControllerFrame.newBuilder().setCatalog(CatalogContents.noticeOf(network.getVersion(), contents)));
+    }
+
+    private void answer(Link link, CatalogRequest request) {
+        Document base = catalogs.getOrDefault(request.getBase(), Document.EMPTY);
+        send(link, CatalogContents.answerWith(catalogs.get(request.getDigest()), base));
     }
 
     void announce() {
@@ -514,6 +526,9 @@ final class ScriptedControllers {
                 if (!mute.contains(id)) {
                     AgentFrame read = AgentFrame.parseFrom(frame);
                     agentMs.put(link, read.getNowMs() - loop.nowMs());
+                    if (read.hasWantCatalog()) {
+                        answer(link, read.getWantCatalog());
+                    }
                     read.getMessagesList().forEach(message -> onMessage(link, message));
                 }
             } catch (InvalidProtocolBufferException e) {

@@ -34,6 +34,9 @@ final class CatalogKeeper {
 
     /** Returns what is saved, if the agent has not seen it. Only one that has may replace it. */
     synchronized Optional<SavedCatalog> onMessage(SavedCatalog agents) {
+        if (!agents.getSealed().isEmpty() && agents.getTag() == saved.getTag()) {
+            return Optional.empty(); // the site's other agent was first
+        }
         if (agents.getKnownTag() != saved.getTag()) {
             return Optional.of(saved);
         }

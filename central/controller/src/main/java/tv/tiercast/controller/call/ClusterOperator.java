@@ -1,5 +1,8 @@
 package tv.tiercast.controller.call;
 
+import java.io.IOException;
+import tv.tiercast.controller.node.ClusterView;
+import tv.tiercast.controller.node.StoredSettings;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
@@ -70,17 +73,19 @@ public final class ClusterOperator implements Operator {
      * Encodes settings, and checks them as every controller will read them back, which need not be as they are in memory.
      * Throws {@link BadInputException} for settings that no controller could run on.
      *
-     * @param running needs no second check
+     * @param running its configuration needs no second check
      */
-    public static ByteString encode(Settings settings, @Nullable NetworkConfig running) {
-        ByteString bytes = settings.toByteString();
+    public static ByteString encode(Settings settings, @Nullable ClusterView running) {
+        StoredSettings known = running == null ? StoredSettings.NONE : running.stored();
+        ByteString bytes;
         Settings read;
         try {
-            read = Settings.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
+            bytes = known.encode(settings);
+            read = known.read(bytes).settings();
+        } catch (IOException e) {
             throw new BadInputException("the settings could not be read back: " + e.getMessage(), e);
         }
-        if (running == null || !read.getConfig().equals(running)) {
+        if (running == null || !read.getConfig().equals(running.settings().getConfig())) {
             Lineup.of(read.getConfig());
         }
         if (read.getTicketKeysCount() == 0 || read.getTicketKeysVersion() == 0) {
@@ -128,8 +133,9 @@ public final class ClusterOperator implements Operator {
             return CompletableFuture.failedFuture(
                     new OperationFailedException("the cluster is still being recovered; nothing was changed"));
         }
+        Running now = running;
         return cluster.updateSettings(
-                next.getRevision(), encode(next, settings().getConfig()));
+                next.getRevision(), encode(next, now == null ? null : now.vitals.node().fleet()));
     }
 
     @Override

@@ -36,6 +36,9 @@ public final class AgentLink {
     /** Presences since the last frame. */
     final AtomicInteger silentTicks = new AtomicInteger();
 
+    /** Those that wait for their answers. */
+    final AtomicInteger catalogRequests = new AtomicInteger();
+
     /** The shards that it has spoken for, by {@link LinkLane#bitOf}. */
     long shardBits;
 
@@ -82,12 +85,12 @@ public final class AgentLink {
         }
     }
 
-    /** Of the newest configuration that has been sent on it; 0 if none has. */
+    /** Of the newest catalog that has been named on it; 0 if none has. */
     public long configVersion() {
         return configVersion;
     }
 
-    void sendConfig(byte[] frame, long version) {
+    void nameCatalog(byte[] frame, long version) {
         send(frame);
         configVersion = version;
     }

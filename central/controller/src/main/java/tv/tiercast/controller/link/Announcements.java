@@ -15,8 +15,7 @@ import tv.tiercast.replication.Member;
 
 /** The frames that every agent gets alike. */
 final class Announcements {
-    private @Nullable ClusterView encoded;
-    private byte[] withConfig = {};
+    private Announcements() {}
 
     static byte[] presence(int controller, long wallMs, Iterable<? extends HostedShard> shards) {
         Presence.Builder presence = Presence.newBuilder()
@@ -31,32 +30,22 @@ final class Announcements {
         return ControllerFrame.newBuilder().addAllRevocations(all).build().toByteArray();
     }
 
-    /** The topology and the configuration. Encoding it anew for each new link would cost more than its handshake. */
-    synchronized byte[] wholeNetwork(ClusterView fleet) {
-        if (!fleet.equals(encoded)) {
-            withConfig = network(fleet, true);
-            encoded = fleet;
-        }
-        return withConfig;
-    }
-
-    static byte[] topology(ClusterView fleet) {
-        return network(fleet, false);
-    }
-
-    private static byte[] network(ClusterView fleet, boolean withConfig) {
+    /** The topology, and the catalog's notice unless the cluster has yet to get its name. */
+    static byte[] network(ClusterView fleet) {
         ControllerFrame.Builder frame = ControllerFrame.newBuilder().setTopology(topology(fleet.directory()));
-        if (withConfig && !fleet.settings().getFoundingDue()) {
-            Settings settings = fleet.settings();
-            SealedCatalog sealed = Seals.catalogOf(settings);
-            frame.setConfig(settings.getConfig().toBuilder().clearSites())
-                    .addAllConfigSeals(sealed.getSealsList())
-                    .setFounding(sealed.getFounding());
-            if (settings.hasRestoredFrom()) {
-                frame.setRestoredFrom(settings.getRestoredFrom());
-            }
-        }
-        return frame.build().toByteArray();
+        return (fleet.settings().getFoundingDue() ? frame : frame.setCatalog(fleet.catalogNotice()))
+                .build()
+                .toByteArray();
+    }
+
+    /** Most edits of the settings change nothing that all agents need to hear. */
+    static boolean differ(ClusterView one, ClusterView other) {
+        return one.lineup().version() != other.lineup().version()
+                || one.settings().getFoundingDue() != other.settings().getFoundingDue()
+                || !topology(one.directory())
+                        .clearVersion()
+                        .build()
+                        .equals(topology(other.directory()).clearVersion().build());
     }
 
     private static Topology.Builder topology(Directory directory) {

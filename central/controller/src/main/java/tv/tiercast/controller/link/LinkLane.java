@@ -1,5 +1,6 @@
 package tv.tiercast.controller.link;
 
+import org.jspecify.annotations.Nullable;
 import static tv.tiercast.runtime.Link.Precedence.AHEAD;
 
 import com.google.common.primitives.Bytes;
@@ -49,7 +50,7 @@ final class LinkLane implements LinkHandler {
     private final ProbePort probes;
     private final LostSettings lostSettings;
     private final RefusedAgents refused;
-    private final Announcements announcements;
+    private final CatalogDesk catalogs;
     private final Map<Integer, ? extends HostedShard> shards;
 
     /** An old directory would send agents to controllers that are gone, so until then they are told nothing of it. */
@@ -59,8 +60,7 @@ final class LinkLane implements LinkHandler {
     private final AgentOutbox outbox = new AgentOutbox();
     private final AtomicLong changedShards = new AtomicLong();
     private volatile int linkCount;
-    private long announcedDirectory;
-    private long announcedConfig;
+    private @Nullable ClusterView announced;
     private boolean nameless;
 
     LinkLane(
@@ -72,7 +72,7 @@ final class LinkLane implements LinkHandler {
             ProbePort probes,
             LostSettings lostSettings,
             RefusedAgents refused,
-            Announcements announcements,
+            CatalogDesk catalogs,
             Map<Integer, ? extends HostedShard> shards,
             BooleanSupplier directoryChecked) {
         this.loop = loop;
@@ -83,7 +83,7 @@ final class LinkLane implements LinkHandler {
         this.probes = probes;
         this.lostSettings = lostSettings;
         this.refused = refused;
-        this.announcements = announcements;
+        this.catalogs = catalogs;
         this.shards = shards;
         this.directoryChecked = directoryChecked;
         new LinkRounds<>(loop, SiteProtocol.PRESENCE_MS, links.values(), this::beat);
@@ -132,8 +132,8 @@ final class LinkLane implements LinkHandler {
         links.put(link, agent);
         linkCount = links.size();
         guard.keepInformed(link, Announcements::revocations);
-        if (announcedDirectory != 0) {
-            sendConfig(agent, node.fleet());
+        if (announced != null) {
+            agent.nameCatalog(Announcements.network(announced), announced.lineup().version());
         }
         agent.probeKey = probes.issueKey();
         agent.send(
@@ -161,6 +161,9 @@ final class LinkLane implements LinkHandler {
             }
             if (parsed.getOfAnotherCluster()) {
                 refused.add(agent.certificate(), KeptSettings.OF_ANOTHER_CLUSTER);
+            }
+            if (parsed.hasWantCatalog()) {
+                catalogs.onRequest(agent, parsed.getWantCatalog());
             }
             if (parsed.hasCatalog() && lostSettings.onCatalog(parsed.getCatalog(), agent.certificate())) {
                 agent.doubts().addAll();
@@ -342,23 +345,13 @@ final class LinkLane implements LinkHandler {
         if (!directoryChecked.getAsBoolean()) {
             return;
         }
-        if (fleet.directory().version() != announcedDirectory) {
-            if (announcedDirectory == 0 || fleet.lineup().version() != announcedConfig) {
-                List.copyOf(links.values()).forEach(agent -> sendConfig(agent, fleet));
-                shards.values().forEach(HostedShard::onSettingsChanged); // a site's entry follows its catalog
-            } else {
-                sendToAll(Announcements.topology(fleet));
-            }
-            announcedDirectory = fleet.directory().version();
-            announcedConfig = fleet.lineup().version();
+        ClusterView before = announced;
+        announced = fleet;
+        if (before == null || (!before.equals(fleet) && Announcements.differ(before, fleet))) {
+            byte[] frame = Announcements.network(fleet);
+            List.copyOf(links.values())
+                    .forEach(agent -> agent.nameCatalog(frame, fleet.lineup().version()));
+            shards.values().forEach(HostedShard::onSettingsChanged); // a site's entry follows its catalog's notice
         }
-    }
-
-    private void sendConfig(AgentLink agent, ClusterView fleet) {
-        agent.sendConfig(announcements.wholeNetwork(fleet), fleet.lineup().version());
-    }
-
-    private void sendToAll(byte[] frame) {
-        List.copyOf(links.values()).forEach(agent -> agent.send(frame));
     }
 }

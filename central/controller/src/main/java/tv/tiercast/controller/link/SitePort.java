@@ -1,5 +1,7 @@
 package tv.tiercast.controller.link;
 
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.node.ClusterView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +40,7 @@ public final class SitePort implements LinkHandler {
             BooleanSupplier directoryChecked) {
         this.network = platform.network();
         this.probes = new ProbePort(platform);
-        Announcements announcements = new Announcements();
+        CatalogDesk catalogs = new CatalogDesk(platform.newLoop("catalogs"), node);
         List<Loop> loops = IntStream.range(0, Math.min(MAX_LANES, platform.cores()))
                 .mapToObj(i -> platform.newLoop("sites-" + i))
                 .toList();
@@ -54,7 +56,7 @@ public final class SitePort implements LinkHandler {
                     probes,
                     lostSettings,
                     refused,
-                    announcements,
+                    catalogs,
                     shards,
                     directoryChecked));
         }
@@ -66,7 +68,14 @@ public final class SitePort implements LinkHandler {
         network.listen(address, this::nextLoop, network.paced(this));
     }
 
-    /** Tells agents of a change in topology or configuration. Any thread may call it. */
+    /** Tells agents what has changed for them, if anything. Any thread may call it. */
+    public void onDirectory(@Nullable ClusterView previous, ClusterView next) {
+        if (previous == null || Announcements.differ(previous, next)) {
+            announce();
+        }
+    }
+
+    /** Tells all agents the topology, the catalog and the presence. Any thread may call it. */
     public void announce() {
         lanes.forEach(lane -> lane.announceSoon(LinkLane.ALL_SHARDS));
     }

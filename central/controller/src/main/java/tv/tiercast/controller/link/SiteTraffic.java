@@ -26,7 +26,8 @@ final class SiteTraffic {
     private static final long BYTES_PER_SECOND = 4 << 20;
 
     private static final long BURST_MS = 4_000;
-    private static final int HEADER_BYTES = 32;
+    /** Room for a frame's time and a request for a catalog. */
+    private static final int HEADER_BYTES = 64;
 
     // What else these cost a replica, in bytes' worth.
     private static final int MESSAGE_COST = 1 << 10;
@@ -85,7 +86,7 @@ final class SiteTraffic {
      */
     AgentFrame readRest(ByteString encoded, String certificate, long nowMs) throws IOException {
         OfNoSite account = new OfNoSite(certificate);
-        // Anything shorter has room for neither a catalog nor a revocation.
+        // Anything shorter has room for neither a sealed catalog nor a revocation.
         if (encoded.size() > HEADER_BYTES) {
             if (!draw(account, SIGNATURES_COST, nowMs)) {
                 throw new BadInputException("it sends catalogs or revocations too often");

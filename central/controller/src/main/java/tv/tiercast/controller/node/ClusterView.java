@@ -1,5 +1,12 @@
 package tv.tiercast.controller.node;
 
+import tv.tiercast.protocol.CatalogContents;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Optional;
+import tv.tiercast.runtime.Document;
+import tv.tiercast.protocol.site.CatalogNotice;
+import tv.tiercast.protocol.site.EarlierCatalog;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -40,7 +47,10 @@ public final class ClusterView {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterView.class);
 
     private final Directory directory;
+    private final StoredSettings read;
     private final Settings settings;
+    private final Document catalog;
+    private final CatalogNotice catalogNotice;
     private final Lineup lineup;
     private final Int2ObjectMap<SiteConfig> sites;
     private final Int2ObjectMap<SiteOverrides> overrides = new Int2ObjectOpenHashMap<>();
@@ -52,17 +62,25 @@ public final class ClusterView {
     /** Reuses whatever has not changed since {@code previous}. */
     public ClusterView(Directory directory, @Nullable ClusterView previous) {
         this.directory = directory;
-        Settings stored = previous != null && previous.settings.getRevision() == directory.settingsVersion()
-                ? previous.settings
-                : parse(directory);
+        this.read = previous != null && previous.settings.getRevision() == directory.settingsVersion()
+                ? previous.read
+                : parse(directory, previous == null ? StoredSettings.NONE : previous.read);
+        Settings stored = read.settings().toBuilder()
+                .setRevision(directory.settingsVersion())
+                .build();
         if (previous != null && previous.lineup.version() == stored.getConfig().getVersion()) {
             this.lineup = previous.lineup;
             this.sites = previous.sites;
+            this.catalog = previous.catalog;
         } else {
             this.lineup = compile(stored);
             this.sites = sitesBy(lineup.config().getSitesList());
+            this.catalog = read.catalogOf(lineup.config());
         }
         this.settings = stored.toBuilder().setConfig(lineup.config()).build();
+        this.catalogNotice = previous != null && Seals.sealSameCatalog(previous.settings, settings)
+                ? previous.catalogNotice
+                : noticeOf(settings, catalog);
         this.restored = previous != null
                 ? previous.restored
                 : settings.getRestoredDeclarationsList().stream()
@@ -82,6 +100,13 @@ public final class ClusterView {
         return byId;
     }
 
+    private static CatalogNotice noticeOf(Settings settings, Document catalog) {
+        CatalogNotice.Builder notice = CatalogContents.noticeOf(settings.getConfig().getVersion(), catalog)
+                .addAllSeals(Seals.catalogOf(settings).getSealsList())
+                .setFounding(settings.getFounding());
+        return (settings.hasRestoredFrom() ? notice.setRestoredFrom(settings.getRestoredFrom()) : notice).build();
+    }
+
     public Directory directory() {
         return directory;
     }
@@ -92,6 +117,31 @@ public final class ClusterView {
 
     public Lineup lineup() {
         return lineup;
+    }
+
+    public StoredSettings stored() {
+        return read;
+    }
+
+    public CatalogNotice catalogNotice() {
+        return catalogNotice;
+    }
+
+    /** The present catalog or a kept one. */
+    public Optional<Document> catalogWith(ByteString digest) {
+        return catalog.digest().equals(digest) ? Optional.of(catalog) : read.catalogWith(digest);
+    }
+
+    /** Names one of the earlier configurations to a site. */
+    public EarlierCatalog nameOf(NetworkConfig earlier, int site) {
+        return EarlierCatalog.newBuilder()
+                .setDigest(read.catalogOf(earlier).digest())
+                .setConfig(NetworkConfig.newBuilder()
+                        .setVersion(earlier.getVersion())
+                        .addAllSites(earlier.getSitesList().stream()
+                                .filter(entry -> entry.getId() == site)
+                                .toList()))
+                .build();
     }
 
     public int shardOf(int site) {
@@ -196,13 +246,10 @@ public final class ClusterView {
         }
     }
 
-    private static Settings parse(Directory directory) {
+    private static StoredSettings parse(Directory directory, StoredSettings previous) {
         try {
-            return Settings.newBuilder()
-                    .mergeFrom(directory.settings())
-                    .setRevision(directory.settingsVersion())
-                    .build();
-        } catch (InvalidProtocolBufferException e) {
+            return previous.read(directory.settings());
+        } catch (IOException e) {
             throw new OperationFailedException("the cluster's settings are in an unknown format", e);
         }
     }

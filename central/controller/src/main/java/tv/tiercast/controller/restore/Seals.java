@@ -43,6 +43,16 @@ public final class Seals {
                 .build();
     }
 
+    /** Whether {@link #catalogOf} gives the same for both, which takes much less time to tell. */
+    public static boolean sealSameCatalog(Settings one, Settings other) {
+        return one.getConfig().getVersion() == other.getConfig().getVersion()
+                && one.hasRestoredFrom() == other.hasRestoredFrom()
+                && one.getRestoredFrom() == other.getRestoredFrom()
+                && one.getParkingAllowedIn() == other.getParkingAllowedIn()
+                && one.getFounding() == other.getFounding()
+                && keys(one, true).equals(keys(other, true));
+    }
+
     public static SealedSiteSettings of(SiteSettings site, ViewerOverrides overrides, Settings settings) {
         ByteString bytes = site.toByteString();
         return SealedSiteSettings.newBuilder()

@@ -202,7 +202,7 @@ final class AgentFeeds {
             if (plannedUnder(agent).anyMatch(version -> version < allowedIn)) {
                 fleet.wantedAt(log.site())
                         .exactly(allowedIn)
-                        .ifPresent(config -> news.addEarlierCatalogs(forSite(config)));
+                        .ifPresent(config -> news.addEarlierCatalogs(fleet.nameOf(config, log.site())));
             }
         }
         if (lacksKeys(agent, fleet)) {
@@ -249,11 +249,12 @@ final class AgentFeeds {
 
     private void addInheritance(Agent agent, ToSite.Builder message) {
         Optional.ofNullable(keyNotes.before(log.keeper().granted().getEpoch())).ifPresent(message::setKeyNote);
-        SiteTerms.Wanted wanted = host.node().fleet().wantedAt(log.site());
+        ClusterView fleet = host.node().fleet();
+        SiteTerms.Wanted wanted = fleet.wantedAt(log.site());
         plannedUnder(agent)
                 .flatMap(version -> wanted.earlierFor(version).stream())
                 .distinct()
-                .forEach(config -> message.addEarlierCatalogs(forSite(config)));
+                .forEach(config -> message.addEarlierCatalogs(fleet.nameOf(config, log.site())));
     }
 
     /** The versions of the configuration under which the site's viewers may have got their tiers. */
@@ -263,14 +264,6 @@ final class AgentFeeds {
                         .filter(ledger -> ledger.size() > 0)
                         .map(Ledger::configVersion),
                 Stream.of(agent.tableConfigVersion).filter(version -> version > 0));
-    }
-
-    private NetworkConfig.Builder forSite(NetworkConfig config) {
-        return config.toBuilder()
-                .clearSites()
-                .addAllSites(config.getSitesList().stream()
-                        .filter(site -> site.getId() == log.site())
-                        .toList());
     }
 
     private boolean owns(Agent agent) {

@@ -1,5 +1,7 @@
 package tv.tiercast.replication.directory;
 
+import java.util.Optional;
+import tv.tiercast.runtime.Document;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.HashMap;
@@ -12,11 +14,12 @@ import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.ShardMachine;
 import tv.tiercast.replication.wire.DirectoryState;
 
-/** The directory as a replicated value: an entry replaces it if, and only if, its version is higher. */
+/** The directory as a replicated value: an entry replaces it if its version is higher, unless it has a difference from other settings. */
 public final class DirectoryMachine implements ShardMachine {
     private final Replica replica;
     private final Consumer<DirectoryState> onCommitted;
     private DirectoryState state = DirectoryState.getDefaultInstance();
+    private Document settings = Document.EMPTY;
     private final Map<Long, Runnable> awaitingProof = new HashMap<>();
     private long proposedVersion;
 
@@ -30,7 +33,9 @@ public final class DirectoryMachine implements ShardMachine {
     }
 
     public void onOffer(DirectoryState next) {
-        if (next.getVersion() == state.getVersion() + 1) {
+        ByteString difference = next.getSettingsDifference();
+        if (next.getVersion() == state.getVersion() + 1
+                && (difference.isEmpty() || Document.baseOf(difference).equals(settings.digest()))) {
             propose(next);
         }
     }
@@ -63,10 +68,10 @@ public final class DirectoryMachine implements ShardMachine {
                     .filter(Objects::nonNull)
                     .forEach(Runnable::run);
         } else if (next.getVersion() > state.getVersion()) {
-            state = next.getSettingsVersion() == state.getSettingsVersion()
-                    ? next.toBuilder().setSettings(state.getSettings()).build()
-                    : next;
-            onCommitted.accept(state);
+            Optional<Document> newer = next.getSettingsVersion() == state.getSettingsVersion()
+                    ? Optional.of(settings)
+                    : SettingsDifferences.settingsOf(next, settings);
+            newer.ifPresentOrElse(fitting -> commit(next, fitting), () -> proposedVersion = 0);
         }
     }
 
@@ -77,8 +82,8 @@ public final class DirectoryMachine implements ShardMachine {
 
     @Override
     public List<Runnable> restore(List<ByteString> chunks) {
-        state = parse(chunks.get(0));
-        onCommitted.accept(state);
+        DirectoryState saved = parse(chunks.get(0));
+        commit(saved, new Document(saved.getSettings()));
         return List.of();
     }
 
@@ -90,6 +95,12 @@ public final class DirectoryMachine implements ShardMachine {
 
     @Override
     public void onRemoved() {}
+
+    private void commit(DirectoryState next, Document itsSettings) {
+        state = SettingsDifferences.completed(next, itsSettings);
+        settings = itsSettings;
+        onCommitted.accept(state);
+    }
 
     private void propose(DirectoryState next) {
         if (next.getVersion() != proposedVersion && replica.propose(next.toByteString())) {

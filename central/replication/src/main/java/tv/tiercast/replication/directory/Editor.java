@@ -1,5 +1,6 @@
 package tv.tiercast.replication.directory;
 
+import tv.tiercast.runtime.Document;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -26,12 +27,20 @@ public final class Editor {
     private static final long REPEAT_MS = 200;
     private static final long GIVE_UP_MS = 5_000;
 
+    /** After a recovery, the keepers may have other settings under our version, and so cannot use a difference from ours. */
+    private static final long WHOLE_AFTER_MS = 1_000;
+
     private final Loop loop;
     private final LongSupplier random;
     private final BiConsumer<Integer, DirectoryState> offerTo;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private DirectoryState current = DirectoryState.getDefaultInstance();
     private @Nullable DirectoryState offered;
+
+    /** The same with a difference in the place of new settings. */
+    private DirectoryState shortOffer = DirectoryState.getDefaultInstance();
+
+    private long offeredMs;
 
     /** The directory after an edit, and whether the edit changed it. */
     public record Outcome(Directory directory, boolean changed) {}
@@ -98,7 +107,7 @@ public final class Editor {
         if (offered == null) {
             offerNext();
         } else {
-            offer(offered);
+            send(loop.nowMs() - offeredMs < WHOLE_AFTER_MS ? shortOffer : offered);
         }
     }
 
@@ -133,6 +142,15 @@ public final class Editor {
 
     private void offer(DirectoryState next) {
         offered = next;
+        offeredMs = loop.nowMs();
+        shortOffer = next.getSettings().isEmpty()
+                ? next
+                : SettingsDifferences.shortened(
+                        next, new Document(next.getSettings()), new Document(current.getSettings()));
+        send(shortOffer);
+    }
+
+    private void send(DirectoryState next) {
         current.getKeepers().getIdsList().forEach(keeper -> offerTo.accept(keeper, next));
     }
 

@@ -72,7 +72,7 @@ final class InboundLinks implements LinkHandler {
     }
 
     void announce() {
-        byte[] notice = handler.notice(false).toByteArray();
+        byte[] notice = handler.notice().toByteArray();
         callers.keySet().forEach(link -> link.send(notice));
         callers.forEach(this::introduce);
     }
@@ -121,7 +121,7 @@ final class InboundLinks implements LinkHandler {
         } else if (message.hasProbe()) {
             prober.onProbe(caller.getFrom(), message.getProbe(), loop.nowNanos() / 1_000);
         } else if (message.hasFetchDirectory()) {
-            link.send(handler.notice(true).toByteArray());
+            link.send(handler.noticeWithDirectory(message.getFetchDirectory()).toByteArray());
         } else if (caller.getCluster() != 0) {
             handler.onMessage(caller.getFrom(), message);
         }
@@ -149,7 +149,7 @@ final class InboundLinks implements LinkHandler {
         if (caller.getCluster() != 0 && caller.getLane() >= Mesh.FIRST_SHARD_LANE) {
             link.moveTo(lanes.apply(caller.getLane()), new ShardLane(caller.getFrom()));
         }
-        link.send(handler.notice(false).toByteArray());
+        link.send(handler.notice().toByteArray());
         introduce(link, caller);
         if (caller.getLane() == Mesh.PULSE_LANE) {
             detector.onPulseOpened(caller.getFrom());

@@ -33,7 +33,7 @@ public final class Mesh {
     private static final int FAMILIES = 3;
 
     /** Raise it with any release that writes entries which the last one cannot read, since each such entry stops that one. */
-    private static final int PROTOCOL = 2;
+    private static final int PROTOCOL = 3;
 
     private static final byte[] PULSE = {};
 

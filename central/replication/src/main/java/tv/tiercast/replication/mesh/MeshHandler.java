@@ -1,5 +1,6 @@
 package tv.tiercast.replication.mesh;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import tv.tiercast.replication.wire.Hello;
 import tv.tiercast.replication.wire.Notice;
@@ -32,5 +33,8 @@ public interface MeshHandler {
     long bornWallMs();
 
     /** What to tell those who dial this node. */
-    Notice notice(boolean withDirectory);
+    Notice notice();
+
+    /** The answer to a fetch by a peer whose settings have this digest. */
+    Notice noticeWithDirectory(ByteString knownSettings);
 }

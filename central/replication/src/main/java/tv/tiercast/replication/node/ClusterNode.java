@@ -1,5 +1,6 @@
 package tv.tiercast.replication.node;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -531,7 +532,7 @@ public final class ClusterNode implements Cluster {
             onRecoveryMark(notice.getRecoveryMark());
             reports.onNotice(from, notice);
             if (notice.hasDirectory()) {
-                onPeersDirectory(notice.getDirectory());
+                roster.completed(notice.getDirectory()).ifPresent(ClusterNode.this::onPeersDirectory);
             } else {
                 roster.onNotice(from, link, notice, loop().nowMs());
             }
@@ -549,10 +550,10 @@ public final class ClusterNode implements Cluster {
 
         @Override
         public void onSeedNotice(Address seed, Link link, Notice notice) {
-            if (notice.hasDirectory()) {
-                onPeersDirectory(notice.getDirectory());
-            }
-            if (notice.hasDirectory() || notice.getDirectoryVersion() <= directoryVersion()) {
+            Optional<DirectoryState> theirs =
+                    notice.hasDirectory() ? roster.completed(notice.getDirectory()) : Optional.empty();
+            theirs.ifPresent(ClusterNode.this::onPeersDirectory);
+            if (theirs.isPresent() || notice.getDirectoryVersion() <= directoryVersion()) {
                 onCompared(seed);
             } else if (!check.hasCompared(seed) || directoryVersion() == 0) {
                 roster.fetch(link, loop().nowMs());
@@ -563,7 +564,7 @@ public final class ClusterNode implements Cluster {
         public void onCaller(Hello caller, Link link) {
             loop().execute(() -> {
                 if (roster.wantsDirectoryOf(caller, loop().nowMs())) {
-                    link.send(notice(false).toBuilder()
+                    link.send(notice().toBuilder()
                             .setWantsDirectory(true)
                             .build()
                             .toByteArray());
@@ -582,8 +583,17 @@ public final class ClusterNode implements Cluster {
         }
 
         @Override
-        public Notice notice(boolean withDirectory) {
-            Notice.Builder notice = roster.notice(withDirectory);
+        public Notice noticeWithDirectory(ByteString knownSettings) {
+            DirectoryState directory = roster.stateFor(knownSettings);
+            return notice().toBuilder()
+                    .setDirectoryVersion(directory.getVersion())
+                    .setDirectory(directory)
+                    .build();
+        }
+
+        @Override
+        public Notice notice() {
+            Notice.Builder notice = roster.notice();
             ShardReports.describe(id(), roster.directory(), shards.status(), notice);
             return notice.build();
         }

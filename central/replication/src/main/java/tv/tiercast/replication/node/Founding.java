@@ -73,7 +73,8 @@ public final class Founding {
             folder.writeDirectory(DirectoryFile.newBuilder()
                     .setMember(id)
                     .setDirectory(directory)
-                    .build());
+                    .build()
+                    .toByteString());
         } catch (IOException e) {
             throw new OperationFailedException("cannot write to " + path + ": " + e.getMessage(), e);
         }

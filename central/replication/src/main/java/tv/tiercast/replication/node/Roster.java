@@ -1,5 +1,9 @@
 package tv.tiercast.replication.node;
 
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+import tv.tiercast.runtime.Document;
+import tv.tiercast.replication.directory.SettingsDifferences;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +37,8 @@ final class Roster {
     /** One that is paused or cut off could have gone on with just one of the others. */
     private static final long ABSENT_IF_SILENT_MS = 5_000;
 
-    private static final byte[] FETCH =
-            PeerMessage.newBuilder().setFetchDirectory(true).build().toByteArray();
+    /** A peer that is further behind is sent the settings whole. */
+    private static final int KEPT_SETTINGS = 4;
 
     private final int self;
     private final Map<Integer, Long> downSinceMs = new HashMap<>();
@@ -48,6 +52,9 @@ final class Roster {
     private volatile long announcedVersion;
     private volatile long recoveryMark;
     private @Nullable Long fetchedMs;
+
+    /** The newest first. They are replaced together with the state, under the lock. */
+    private List<Document> recentSettings = List.of(Document.EMPTY);
 
     Roster(int self) {
         this.self = self;
@@ -112,7 +119,12 @@ final class Roster {
                 .toList();
     }
 
-    void adopt(DirectoryState newer) {
+    synchronized void adopt(DirectoryState newer) {
+        if (!newer.getSettings().equals(state.getSettings())) {
+            recentSettings = Stream.concat(Stream.of(new Document(newer.getSettings())), recentSettings.stream())
+                    .limit(KEPT_SETTINGS)
+                    .toList();
+        }
         state = newer;
         directory = Directories.view(newer);
         fetchedMs = null;
@@ -171,14 +183,35 @@ final class Roster {
                 .forEach(id -> LOG.warn("Controller {} has been declared gone for good", id));
     }
 
-    Notice.Builder notice(boolean withDirectory) {
-        DirectoryState now = state;
-        Notice.Builder notice = Notice.newBuilder()
-                .setDirectoryVersion(now.getVersion())
+    Notice.Builder notice() {
+        return Notice.newBuilder()
+                .setDirectoryVersion(state.getVersion())
                 .setRecoveryMark(recoveryMark)
                 .addAllGone(declaredGone)
                 .addAllHears(up);
-        return withDirectory ? notice.setDirectory(now) : notice;
+    }
+
+    /** The directory for a peer whose settings have this digest. */
+    DirectoryState stateFor(ByteString digest) {
+        DirectoryState now;
+        List<Document> recent;
+        synchronized (this) {
+            now = state;
+            recent = recentSettings;
+        }
+        return recent.stream()
+                .filter(known -> !known.bytes().isEmpty() && known.digest().equals(digest))
+                .findFirst()
+                .map(base -> SettingsDifferences.shortened(now, recent.get(0), base))
+                .orElse(now);
+    }
+
+    /** The answer to a fetch, made whole. It is empty if the settings that the fetch named are no longer kept. */
+    Optional<DirectoryState> completed(DirectoryState fetched) {
+        return recentSettings.stream()
+                .flatMap(base -> SettingsDifferences.settingsOf(fetched, base).stream())
+                .findFirst()
+                .map(settings -> SettingsDifferences.completed(fetched, settings));
     }
 
     /** Fetches a newer directory from one peer at a time. */
@@ -194,7 +227,10 @@ final class Roster {
 
     void fetch(Link link, long nowMs) {
         if (mayFetch(nowMs)) {
-            link.send(FETCH);
+            link.send(PeerMessage.newBuilder()
+                    .setFetchDirectory(recentSettings.get(0).digest())
+                    .build()
+                    .toByteArray());
         }
     }
 

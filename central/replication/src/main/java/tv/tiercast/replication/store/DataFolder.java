@@ -1,5 +1,6 @@
 package tv.tiercast.replication.store;
 
+import tv.tiercast.runtime.Document;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -18,18 +19,28 @@ import tv.tiercast.storage.SnapshotFile;
 /** The snapshot files of a controller's folder. Every call blocks. */
 public record DataFolder(Disk disk) {
     private static final String DIRECTORY = "directory";
+    private static final String DIRECTORY_DIFFERENCE = "directory-difference";
     private static final String KEEPERS = "keepers.snapshot";
     private static final Pattern SHARD = Pattern.compile("shard-(\\d{1,4})\\.snapshot");
 
     public Optional<DirectoryFile> readDirectory() throws IOException {
-        Optional<List<byte[]>> chunks = SnapshotFile.read(disk, DIRECTORY);
-        return chunks.isEmpty()
-                ? Optional.empty()
-                : Optional.of(DirectoryFile.parseFrom(chunks.get().get(0)));
+        Optional<ByteString> whole = read(DIRECTORY);
+        if (whole.isEmpty()) {
+            return Optional.empty();
+        }
+        // A crash may have left the difference from an earlier whole one.
+        Optional<Document> newer = read(DIRECTORY_DIFFERENCE).flatMap(new Document(whole.get())::apply);
+        return Optional.of(DirectoryFile.parseFrom(newer.map(Document::bytes).orElse(whole.get())));
     }
 
-    public void writeDirectory(DirectoryFile file) throws IOException {
-        SnapshotFile.write(disk, DIRECTORY, List.of(ByteBuffer.wrap(file.toByteArray())));
+    /** @param file an encoded {@link DirectoryFile} */
+    public void writeDirectory(ByteString file) throws IOException {
+        SnapshotFile.writeGuarded(disk, DIRECTORY, List.of(file.asReadOnlyByteBuffer()));
+        delete(DIRECTORY_DIFFERENCE);
+    }
+
+    void writeDirectoryDifference(ByteString difference) throws IOException {
+        SnapshotFile.write(disk, DIRECTORY_DIFFERENCE, List.of(difference.asReadOnlyByteBuffer()));
     }
 
     public void writeShard(int shard, StoredShard stored) throws IOException {
@@ -60,15 +71,23 @@ public record DataFolder(Disk disk) {
     }
 
     void deleteShard(int shard) throws IOException {
-        if (disk.list().contains(nameOf(shard))) {
-            disk.delete(nameOf(shard));
-            disk.syncFolder();
-        }
+        delete(nameOf(shard));
     }
 
     void setShardAside(int shard) throws IOException {
         disk.rename(nameOf(shard), nameOf(shard) + ".damaged");
         disk.syncFolder();
+    }
+
+    private Optional<ByteString> read(String name) throws IOException {
+        return SnapshotFile.read(disk, name).map(chunks -> UnsafeByteOperations.unsafeWrap(chunks.get(0)));
+    }
+
+    private void delete(String name) throws IOException {
+        if (disk.list().contains(name)) {
+            disk.delete(name);
+            disk.syncFolder();
+        }
     }
 
     private static String nameOf(int shard) {

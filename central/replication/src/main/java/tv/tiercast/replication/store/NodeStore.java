@@ -23,6 +23,7 @@ import tv.tiercast.storage.DiskWatch;
 public final class NodeStore {
     private final Platform platform;
     private final DataFolder folder;
+    private final DirectoryWriter directory;
     private final AppendLog log;
     private final DiskWatch watch;
     private final Map<Integer, StoredShard> found;
@@ -40,6 +41,7 @@ public final class NodeStore {
     public NodeStore(Platform platform, DataFolder folder, IntPredicate hasOtherCopies) throws IOException {
         this.platform = platform;
         this.folder = folder;
+        directory = new DirectoryWriter(folder);
         Recovery recovery = new Recovery(folder, hasOtherCopies);
         log = recovery.run(platform);
         watch = new DiskWatch(log);
@@ -94,7 +96,7 @@ public final class NodeStore {
             for (int shard : folder.shards()) {
                 folder.setShardAside(shard);
             }
-            folder.writeDirectory(file);
+            directory.write(file);
             discarded = true;
             log.upkeepLoop().execute(() -> platform.fail(cause, new OperationFailedException(cause)));
         });
@@ -103,7 +105,7 @@ public final class NodeStore {
     /** One that is still waiting for the disk is replaced, so that a slow disk keeps no queue of them. */
     public void saveDirectory(DirectoryFile file) {
         if (unsavedDirectory.getAndSet(file) == null) {
-            later(() -> folder.writeDirectory(requireNonNull(unsavedDirectory.getAndSet(null))));
+            later(() -> directory.write(requireNonNull(unsavedDirectory.getAndSet(null))));
         }
     }
 

@@ -1,5 +1,9 @@
 package tv.tiercast.agent.link;
 
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.site.CatalogNotice;
+import tv.tiercast.protocol.site.CatalogRequest;
+import tv.tiercast.protocol.site.Topology;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -47,8 +51,16 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     private final Int2ObjectMap<ShardPresence> shards = new Int2ObjectOpenHashMap<>();
     int id = UNKNOWN;
     long topologyVersion = UNKNOWN;
-    /** The last frame with a configuration. */
-    ControllerFrame config = ControllerFrame.getDefaultInstance();
+    /** The last that it has sent, until that is followed. */
+    @Nullable
+    Topology topology;
+
+    /** The last that it has sent. */
+    @Nullable
+    CatalogNotice notice;
+
+    /** The last catalog that it has named and that has come. */
+    Controllers.@Nullable Fetched catalog;
 
     long stallEndedMs;
     long openedMs;
@@ -124,13 +136,16 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return echoes.framesSinceMs();
     }
 
-    void handBack(SealedCatalog catalog) {
-        requireNonNull(link())
-                .send(AgentFrame.newBuilder()
-                        .setCatalog(catalog)
-                        .setNowMs(clock.nowMs())
-                        .build()
-                        .toByteArray());
+    void handBack(SealedCatalog kept) {
+        sendAlone(AgentFrame.newBuilder().setCatalog(kept));
+    }
+
+    void ask(CatalogRequest request) {
+        sendAlone(AgentFrame.newBuilder().setWantCatalog(request));
+    }
+
+    private void sendAlone(AgentFrame.Builder frame) {
+        requireNonNull(link()).send(frame.setNowMs(clock.nowMs()).build().toByteArray());
     }
 
     /** The sites are then cut off, and so keep what they have. */
@@ -240,7 +255,9 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         presenceMs = 0;
         shards.clear();
         topologyVersion = UNKNOWN;
-        config = ControllerFrame.getDefaultInstance();
-        controllers.review();
+        topology = null;
+        notice = null;
+        catalog = null;
+        controllers.onLink(this);
     }
 }

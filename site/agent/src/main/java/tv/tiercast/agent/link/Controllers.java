@@ -1,5 +1,9 @@
 package tv.tiercast.agent.link;
 
+import java.util.concurrent.Executor;
+import tv.tiercast.protocol.CatalogFetcher;
+import tv.tiercast.protocol.site.CatalogNotice;
+import tv.tiercast.protocol.site.CatalogRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +29,9 @@ public final class Controllers {
     public interface Listener {
         void onSiteMessage(ControllerLink from, ToSite message);
 
+        /** Runs on the worker before {@link #onConfig}, which should then take no time. */
+        void prepare(NetworkConfig config);
+
         void onConfig(NetworkConfig config);
 
         /** The catalog to keep for controllers that lose it. */
@@ -38,6 +45,8 @@ public final class Controllers {
         void onTopology(Topology topology);
     }
 
+    record Fetched(CatalogNotice notice, NetworkConfig config) {}
+
     private final Network network;
     private final Loop loop;
     private final SiteClock clock;
@@ -46,17 +55,21 @@ public final class Controllers {
     private final Listener listener;
     private final DatagramPort probes;
     private final KeptCatalog catalog = new KeptCatalog();
+    private final CatalogFetcher<ControllerLink> fetcher;
+    private boolean hasCatalog;
     private List<ControllerLink> links = List.of();
     private List<ShardRoute> shards;
     private Topology topology = Topology.getDefaultInstance();
 
-    public Controllers(Network network, Loop loop, SiteClock clock, UnaryOperator<Address> routes, Listener listener) {
+    /** @param worker where catalogs are unpacked */
+    public Controllers(Network network, Loop loop, Executor worker, SiteClock clock, UnaryOperator<Address> routes, Listener listener) {
 
         this.network = network;
         this.loop = loop;
         this.clock = clock;
         this.routes = routes;
         this.listener = listener;
+        this.fetcher = new CatalogFetcher<>(loop, worker, new Catalogs());
         this.shards = List.of(new ShardRoute(0, clock.nowMs()));
         this.probes = network.bind(new Address("0.0.0.0", 0), loop, (from, data, length) -> onDatagram(data, length));
         probes.markAsControl();
@@ -93,8 +106,9 @@ public final class Controllers {
 
     /** Takes the catalog that an earlier agent left with the forwarder. */
     public void onSavedCatalog(SealedCatalogs saved) {
-        catalog.onSaved(saved);
-        compareCatalogs(links);
+        catalog.onSaved(saved).ifPresent(fetcher::inherit);
+        links.forEach(this::handBackTo);
+        keepCatalogsOf(links);
     }
 
     public Optional<NetworkConfig> keptCatalog() {
@@ -102,52 +116,70 @@ public final class Controllers {
     }
 
     void onFrame(ControllerLink from, ControllerFrame frame) {
-        // The sites may learn whose they are, from the forwarder or by a grant, after the configuration has come.
-        ControllerFrame config = frame.hasConfig() ? frame : from.config;
-        boolean judged = config.hasConfig() && (frame.hasConfig() || frame.hasPresence());
-        if (judged && !isOurs(config) && listener.foundings().anyMatch(OptionalLong::isPresent)) {
-            from.refuseAnotherCluster();
-            return;
-        }
-        // The newest among those in reach wins, not the newest ever seen: a restored cluster counts from lower.
-        if (frame.hasTopology()) {
-            from.topologyVersion = frame.getTopology().getVersion();
-            if (links.stream().allMatch(link -> link.topologyVersion <= from.topologyVersion)) {
-                follow(frame.getTopology());
+        // The sites may learn whose they are, from the forwarder or by a grant, after the notice has come.
+        CatalogNotice notice = frame.hasCatalog() ? frame.getCatalog() : from.notice;
+        if (notice != null && (frame.hasCatalog() || frame.hasPresence())) {
+            if (!isOurs(notice) && listener.foundings().anyMatch(OptionalLong::isPresent)) {
+                from.refuseAnotherCluster();
+                return;
+            }
+            from.notice = notice;
+            if (frame.hasCatalog()) {
+                handBackTo(from);
+            } else if (catalog.isOfAnotherCluster(notice) && isOurs(notice)) {
+                keepCatalogsOf(List.of(from));
             }
         }
-        if (frame.hasConfig()) {
-            from.config = frame.toBuilder().clearMessages().build();
-            if (hasNewestConfig(from)) {
-                listener.onConfig(frame.getConfig());
-            }
-            compareCatalogs(List.of(from));
-        } else if (judged && catalog.isOfAnotherCluster(config) && isOurs(config)) {
-            compareCatalogs(List.of(from));
+        from.topology = frame.hasTopology() ? frame.getTopology() : from.topology;
+        fetcher.onFrame(from, frame);
+        // An agent that could open no site must not yet claim one, and so learns of no replicas.
+        if (hasCatalog || !fetcher.awaitsCatalogOf(from)) {
+            takeTopology(from);
         }
         shards.forEach(ShardRoute::listen);
         for (ToSite message : frame.getMessagesList()) {
-            listener.onSiteMessage(from, message);
+            fetcher.onMessage(from, message);
         }
         if (frame.hasPresence() || frame.hasTopology()) {
-            shards.forEach(shard -> shard.heard(from, from.heardMs()));
-            review();
+            onHeard(from);
         }
     }
 
-    private boolean isOurs(ControllerFrame config) {
-        return listener.foundings().anyMatch(OptionalLong.of(config.getFounding())::equals);
+    private void onHeard(ControllerLink from) {
+        shards.forEach(shard -> shard.heard(from, from.heardMs()));
+        review();
     }
 
-    private boolean hasNewestConfig(ControllerLink from) {
-        long version = from.config.getConfig().getVersion();
-        return links.stream().allMatch(link -> link.config.getConfig().getVersion() <= version);
+    /** The newest among those in reach wins, not the newest ever seen: a restored cluster counts from lower. */
+    private void takeTopology(ControllerLink from) {
+        Topology sent = from.topology;
+        if (sent != null) {
+            from.topology = null;
+            from.topologyVersion = sent.getVersion();
+            if (links.stream().allMatch(link -> link.topologyVersion <= sent.getVersion())) {
+                follow(sent);
+            }
+        }
     }
 
-    private void compareCatalogs(List<ControllerLink> with) {
-        for (ControllerLink link : with) {
-            if (link.config.hasConfig() && (!catalog.isOfAnotherCluster(link.config) || isOurs(link.config))) {
-                catalog.onFrame(link.config, hasNewestConfig(link), link::handBack);
+    private boolean isOurs(CatalogNotice notice) {
+        return listener.foundings().anyMatch(OptionalLong.of(notice.getFounding())::equals);
+    }
+
+    private boolean isNewest(Fetched fetched) {
+        return links.stream()
+                .allMatch(link -> link.catalog == null || link.catalog.config.getVersion() <= fetched.config.getVersion());
+    }
+
+    private void handBackTo(ControllerLink link) {
+        Optional.ofNullable(link.notice).flatMap(catalog::lackedBy).ifPresent(link::handBack);
+    }
+
+    private void keepCatalogsOf(List<ControllerLink> some) {
+        for (ControllerLink link : some) {
+            Fetched named = link.catalog;
+            if (named != null && isNewest(named) && (!catalog.isOfAnotherCluster(named.notice) || isOurs(named.notice))) {
+                catalog.onNewest(named.notice, named.config);
             }
         }
         listener.onKeptCatalog(catalog.get());
@@ -158,7 +190,13 @@ public final class Controllers {
         shards.forEach(ShardRoute::listen);
     }
 
-    void review() {
+    /** The link has opened or closed. */
+    void onLink(ControllerLink link) {
+        fetcher.onClose(link);
+        review();
+    }
+
+    private void review() {
         boolean changed = false;
         for (ShardRoute shard : shards) {
             changed |= shard.review();
@@ -214,5 +252,37 @@ public final class Controllers {
         ControllerLink link = new ControllerLink(address, clock, this);
         link.dial(network, routes.apply(address), loop, network.paced(link));
         return link;
+    }
+
+    private final class Catalogs implements CatalogFetcher.Listener<ControllerLink> {
+        @Override
+        public void ask(ControllerLink link, CatalogRequest request) {
+            link.ask(request);
+        }
+
+        @Override
+        public void prepare(NetworkConfig config) {
+            listener.prepare(config);
+        }
+
+        @Override
+        public void onCatalog(ControllerLink link, CatalogNotice notice, NetworkConfig config) {
+            Fetched fetched = new Fetched(notice, config);
+            link.catalog = fetched;
+            hasCatalog = true;
+            if (isNewest(fetched)) {
+                listener.onConfig(config);
+            }
+            keepCatalogsOf(List.of(link));
+            if (link.topology != null) {
+                takeTopology(link);
+                onHeard(link);
+            }
+        }
+
+        @Override
+        public void onMessage(ControllerLink link, ToSite message) {
+            listener.onSiteMessage(link, message);
+        }
     }
 }

@@ -63,6 +63,8 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     private final Map<Integer, SitePorts> ports = new TreeMap<>();
 
     private SealedCatalogs kept = SealedCatalogs.getDefaultInstance();
+    private ByteString sealed = ByteString.EMPTY;
+    private long keptTag;
     /** Of the catalogs that the forwarder is taken to have. */
     private long savedTag;
 
@@ -92,11 +94,12 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
 
     /** Has the forwarder save them. If it has others that another agent left, it sends those first. */
     public void keep(SealedCatalogs catalogs) {
-        kept = catalogs;
-        ByteString sealed = catalogs.toByteString();
-        long tag = sealed.isEmpty()
-                ? savedTag
-                : Hashing.sha256().hashBytes(sealed.asReadOnlyByteBuffer()).asLong();
+        if (!catalogs.equals(kept)) {
+            kept = catalogs;
+            sealed = catalogs.toByteString();
+            keptTag = Hashing.sha256().hashBytes(sealed.asReadOnlyByteBuffer()).asLong();
+        }
+        long tag = sealed.isEmpty() ? savedTag : keptTag;
         SavedCatalog.Builder message = SavedCatalog.newBuilder().setKnownTag(savedTag);
         Link link = link();
         if (link != null) {

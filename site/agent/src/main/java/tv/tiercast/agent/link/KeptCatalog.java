@@ -1,17 +1,20 @@
 package tv.tiercast.agent.link;
 
+import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.CatalogContents;
 import tv.tiercast.protocol.config.NetworkConfig;
-import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.CatalogNotice;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SealedCatalogs;
+import tv.tiercast.runtime.Document;
 
 /** The newest catalog, for controllers that lose history. It is kept and compared under the version that it was applied as. */
 final class KeptCatalog {
     private @Nullable SealedCatalog kept;
+    private ByteString digest = ByteString.EMPTY;
     private Optional<NetworkConfig> inherited = Optional.empty();
 
     /** The one that an earlier agent left with the forwarder. */
@@ -25,42 +28,51 @@ final class KeptCatalog {
                 : SealedCatalogs.newBuilder().addCatalogs(kept).build();
     }
 
-    void onSaved(SealedCatalogs saved) {
+    /** Returns the contents of the one that it keeps from now on, if that is among these. */
+    Optional<Document> onSaved(SealedCatalogs saved) {
         inherited = inherited.or(() -> saved.getCatalogsList().stream()
                 .map(SealedCatalog::getConfig)
                 .max(Comparator.comparingLong(NetworkConfig::getVersion)));
+        Document contents = null;
         for (SealedCatalog catalog : saved.getCatalogsList()) {
-            kept = kept == null || kept.getFounding() != catalog.getFounding() || versionOf(catalog) > versionOf(kept)
-                    ? catalog
-                    : kept;
+            if (kept == null || kept.getFounding() != catalog.getFounding() || versionOf(catalog) > versionOf(kept)) {
+                kept = catalog;
+                contents = CatalogContents.documentOf(catalog.getConfig());
+                digest = contents.digest();
+            }
+        }
+        return Optional.ofNullable(contents);
+    }
+
+    boolean isOfAnotherCluster(CatalogNotice notice) {
+        return kept != null && kept.getFounding() != notice.getFounding();
+    }
+
+    /** What to hand back to a controller that names this. */
+    Optional<SealedCatalog> lackedBy(CatalogNotice notice) {
+        return Optional.ofNullable(kept)
+                .filter(own -> !isOfAnotherCluster(notice))
+                .filter(own -> versionOf(own) > versionOf(notice)
+                        || (versionOf(own) == versionOf(notice) && !digest.equals(notice.getDigest())));
+    }
+
+    /** Takes the newest catalog that any controller in reach has. */
+    void onNewest(CatalogNotice notice, NetworkConfig catalog) {
+        if (kept == null || isOfAnotherCluster(notice) || versionOf(notice) >= versionOf(kept)) {
+            kept = SealedCatalog.newBuilder()
+                    .setConfig(
+                            notice.hasRestoredFrom()
+                                    ? catalog.toBuilder().setVersion(versionOf(notice)).build()
+                                    : catalog)
+                    .addAllSeals(notice.getSealsList())
+                    .setFounding(notice.getFounding())
+                    .build();
+            digest = notice.getDigest();
         }
     }
 
-    boolean isOfAnotherCluster(ControllerFrame frame) {
-        return kept != null && kept.getFounding() != frame.getFounding();
-    }
-
-    /** @param newest whether no controller in reach has sent a later configuration */
-    void onFrame(ControllerFrame frame, boolean newest, Consumer<SealedCatalog> handBack) {
-        SealedCatalog sent = catalogIn(frame);
-        SealedCatalog own = kept == null || isOfAnotherCluster(frame) ? sent : kept;
-        if (versionOf(own) >= versionOf(sent) && !own.getConfig().equals(sent.getConfig())) {
-            handBack.accept(own);
-        }
-        if (newest && versionOf(sent) >= versionOf(own)) {
-            kept = sent;
-        }
-    }
-
-    private static SealedCatalog catalogIn(ControllerFrame frame) {
-        SealedCatalog.Builder catalog = SealedCatalog.newBuilder()
-                .setConfig(frame.getConfig())
-                .addAllSeals(frame.getConfigSealsList())
-                .setFounding(frame.getFounding());
-        if (frame.hasRestoredFrom()) {
-            catalog.getConfigBuilder().setVersion(frame.getRestoredFrom());
-        }
-        return catalog.build();
+    private static long versionOf(CatalogNotice notice) {
+        return notice.hasRestoredFrom() ? notice.getRestoredFrom() : notice.getVersion();
     }
 
     private static long versionOf(SealedCatalog catalog) {

@@ -67,6 +67,11 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
+    public @Nullable Lineup catalogOf(long version) {
+        return records.settings.catalogOf(version, lane.viewers().ladders().lineup());
+    }
+
+    @Override
     public @Nullable Lineup lastCatalog() {
         Lineup sent = SiteWorld.super.lastCatalog();
         return sent != null

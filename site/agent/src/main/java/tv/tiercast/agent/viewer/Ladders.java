@@ -16,6 +16,7 @@ public final class Ladders {
     private final @Nullable Ladders lane;
     private Budget budget = Budget.getDefaultInstance();
     private @Nullable Lineup catalog;
+    private volatile @Nullable Lineup prepared;
     private @Nullable Lineup lineup;
 
     /** The catalog from which the lineup was made, unless the budget has changed since. */
@@ -53,10 +54,21 @@ public final class Ladders {
         return lineup;
     }
 
+    /** Compiles a catalog ahead of {@link #set}. Any thread may call it. */
+    public Lineup prepare(NetworkConfig config) {
+        Lineup known = prepared;
+        if (known == null || !known.config().equals(config)) {
+            known = Lineup.of(config);
+            Rates.of(known);
+            prepared = known;
+        }
+        return known;
+    }
+
     public void set(NetworkConfig config) {
-        // Each controller sends it, and the lineup has caches to keep.
+        // Each controller names it, and the lineup has caches to keep.
         if (catalog == null || !catalog.config().equals(config)) {
-            catalog = Lineup.of(config);
+            catalog = prepare(config);
         }
     }
 

@@ -1,12 +1,14 @@
 package tv.tiercast.agent.link;
 
+import tv.tiercast.protocol.CatalogContents;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.config.NetworkConfig;
-import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.CatalogNotice;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SealedCatalogs;
 
@@ -16,20 +18,30 @@ class KeptCatalogTest {
 
     @Test
     void anAgentThatFirstHeardARestoredClusterHandsItsCatalogToTheNext() {
-        hear(frame(5_001).setRestoredFrom(3));
-        hear(frame(9_000).setRestoredFrom(1));
-        hear(frame(9_000).setRestoredFrom(1));
+        hear(notice(5_001).setRestoredFrom(3));
+        hear(notice(9_000).setRestoredFrom(1));
+        hear(notice(9_000).setRestoredFrom(1));
         assertThat(handedBack).containsExactly(3L, 3L);
 
-        hear(frame(9_001).setRestoredFrom(3));
-        hear(frame(9_002));
+        hear(notice(9_001).setRestoredFrom(3));
+        hear(notice(9_002));
         assertThat(handedBack).hasSize(2);
     }
 
     @Test
+    void otherContentsUnderTheSameVersionAreHandedBack() {
+        hear(notice(3));
+        hear(notice(3));
+        assertThat(handedBack).isEmpty();
+
+        hear(notice(3).setDigest(ByteString.copyFromUtf8("other")));
+        assertThat(handedBack).containsExactly(3L);
+    }
+
+    @Test
     void anotherClustersCatalogIsNotHandedBack() {
-        hear(frame(3).setFounding(7));
-        hear(frame(1).setFounding(8));
+        hear(notice(3).setFounding(7));
+        hear(notice(1).setFounding(8));
 
         assertThat(handedBack).isEmpty();
         assertThat(versions()).containsExactly(1L);
@@ -37,9 +49,9 @@ class KeptCatalogTest {
 
     @Test
     void theForwardersCatalogOutlastsThatOfAnotherClusterWhichWasHeardFirst() {
-        hear(frame(3).setFounding(8));
+        hear(notice(3).setFounding(8));
         kept.onSaved(SealedCatalogs.newBuilder()
-                .addCatalogs(SealedCatalog.newBuilder().setFounding(7).setConfig(frame(2).getConfig()))
+                .addCatalogs(SealedCatalog.newBuilder().setFounding(7).setConfig(config(2)))
                 .build());
 
         assertThat(versions()).containsExactly(2L);
@@ -47,22 +59,22 @@ class KeptCatalogTest {
 
     @Test
     void aCatalogIsKeptUntilTheControllersHaveItOrALaterOne() {
-        hear(frame(3));
-        hear(frame(9_000).setRestoredFrom(1));
+        hear(notice(3));
+        hear(notice(9_000).setRestoredFrom(1));
         assertThat(versions()).as("for the forwarder's disk").containsExactly(3L);
-        hear(frame(9_001));
+        hear(notice(9_001));
         assertThat(handedBack).containsExactly(3L);
         assertThat(versions()).containsExactly(9_001L);
     }
 
     @Test
     void theForwardersCatalogIsOfferedThoughTheControllersWereHeardFirst() {
-        hear(frame(9_000).setRestoredFrom(1));
+        hear(notice(9_000).setRestoredFrom(1));
         kept.onSaved(SealedCatalogs.newBuilder()
-                .addCatalogs(SealedCatalog.newBuilder().setConfig(frame(2).getConfig()))
-                .addCatalogs(SealedCatalog.newBuilder().setConfig(frame(3).getConfig()))
+                .addCatalogs(SealedCatalog.newBuilder().setConfig(config(2)))
+                .addCatalogs(SealedCatalog.newBuilder().setConfig(config(3)))
                 .build());
-        hear(frame(9_000).setRestoredFrom(1));
+        hear(notice(9_000).setRestoredFrom(1));
         assertThat(handedBack).containsExactly(3L);
     }
 
@@ -72,14 +84,17 @@ class KeptCatalogTest {
                 .toList();
     }
 
-    private void hear(ControllerFrame.Builder frame) {
-        kept.onFrame(
-                frame.build(),
-                true,
-                catalog -> handedBack.add(catalog.getConfig().getVersion()));
+    private void hear(CatalogNotice.Builder notice) {
+        kept.lackedBy(notice.build())
+                .ifPresent(catalog -> handedBack.add(catalog.getConfig().getVersion()));
+        kept.onNewest(notice.build(), config(notice.getVersion()));
     }
 
-    private static ControllerFrame.Builder frame(long version) {
-        return ControllerFrame.newBuilder().setConfig(NetworkConfig.newBuilder().setVersion(version));
+    private static CatalogNotice.Builder notice(long version) {
+        return CatalogContents.noticeOf(version, CatalogContents.documentOf(config(version)));
+    }
+
+    private static NetworkConfig config(long version) {
+        return NetworkConfig.newBuilder().setVersion(version).build();
     }
 }
