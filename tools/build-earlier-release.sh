@@ -3,9 +3,9 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 case ${1:-} in
-  0.5.0) commit=8fb682ae2a377befd47bc4e92fb9d809bc09b61d ;;
   0.6.0) commit=8b644f3f03d2860396b9192f5372ac7426f1233c ;;
-  *) echo "Usage: $0 0.5.0|0.6.0" >&2; exit 2 ;;
+  0.7.0) commit=c43c65e35a8ae862bf83a88d21f17cb271ccf312 ;;
+  *) echo "Usage: $0 0.6.0|0.7.0" >&2; exit 2 ;;
 esac
 release=$PWD/target/release-$1
 [ ! -d "$release" ] || exit 0

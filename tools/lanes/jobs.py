@@ -96,7 +96,7 @@ def upgrades() -> Iterator[Job]:
     """Nodes start many times here, so they start as in the ITs on four cores."""
     check = 'TIERCAST_JAVA_OPTS="-XX:TieredStopAtLevel=1 -Dtiercast.noRehearsals=true" exec "$0" -B tools/outside-check/run.py'
     parts = [(f"upgrade-from-{release}", f"tools/build-earlier-release.sh {release} && ", f"upgrade --earlier target/release-{release}")
-             for release in ("0.5.0", "0.6.0")]
+             for release in ("0.6.0", "0.7.0")]
     for name, preparation, part in *parts, ("restarts", "", "restarts"):
         yield Job(f"outside-check/{name}", ["sh", "-c", f"{preparation}{check} --part {part} --out {SCRATCH}/run", sys.executable],
                   ROOT, UPGRADE_CORES, judge_outside_check)

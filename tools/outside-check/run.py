@@ -19,7 +19,7 @@ from drive.play import PARTS, SHORT, UPGRADES, play
 from judge.verdict import Tally, tally, verdict
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
-EARLIER = ROOT / "target/release-0.6.0"
+EARLIER = ROOT / "target/release-0.7.0"
 PORTS_PER_PART = 150
 SPOILED = 3  # the exit code of a starved run that broke no promise
 
@@ -33,7 +33,7 @@ def parse() -> argparse.Namespace:
     which("--judge", type=pathlib.Path, metavar="DIR", help="judge an earlier run's record again, and run nothing")
     add("--out", type=pathlib.Path, help="an empty folder for the record and logs (default: kept only on failure)")
     add("--distribution", type=pathlib.Path, default=ROOT / "cli/target/tiercast", help="default: cli/target/tiercast")
-    add("--earlier", type=pathlib.Path, default=EARLIER, help="0.5.0 or 0.6.0, for `upgrade` (default: target/release-0.6.0)")
+    add("--earlier", type=pathlib.Path, default=EARLIER, help="0.6.0 or 0.7.0, for `upgrade` (default: target/release-0.7.0)")
     add("--first-port", type=int, metavar="PORT", help="use free ports from here up (default: from a random one)")
     options = parser.parse_args()
     if options.judge and not any(options.judge.glob("*/*.jsonl")):

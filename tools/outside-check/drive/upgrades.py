@@ -1,4 +1,4 @@
-"""The steps of the changelog: from 0.5.0 or 0.6.0 to this release and back, and from this release to a later one."""
+"""The steps of the changelog: from 0.6.0 or 0.7.0 to this release and back, and from this release to a later one."""
 
 from __future__ import annotations
 

@@ -1,5 +1,6 @@
 package tv.tiercast.replication;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -60,8 +61,9 @@ class PeerLinksTest {
             return deaf.get() && frame.length >= bytes && to.equals(cluster.machine(2)) ? null : frame;
         });
         for (int version : List.of(1, 2, 3, 4)) {
-            cluster.await(
-                    cluster.node(0).cluster.updateSettings(version, ByteString.copyFrom(new byte[bytes + version])));
+            byte[] unlikeTheLast = new byte[bytes + version];
+            new Random(version).nextBytes(unlikeTheLast);
+            cluster.await(cluster.node(0).cluster.updateSettings(version, ByteString.copyFrom(unlikeTheLast)));
         }
         deaf.set(false);
         cluster.run(5_000);

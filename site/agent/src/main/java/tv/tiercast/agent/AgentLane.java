@@ -63,6 +63,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
             Loop loop,
             Loop pulses,
             Loop counting,
+            Loop catalogs,
             LaneSettings settings,
             AgentSettings agent,
             Consumer<Topology> topologies) {
@@ -70,7 +71,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         this.platform = platform;
         this.loop = loop;
         clock = new SiteClock(platform, loop);
-        controllers = new Controllers(platform.network(), loop, clock, settings::route, this);
+        controllers = new Controllers(platform.network(), loop, catalogs, clock, settings::route, this);
         forwarder = new ForwarderLink(clock, this);
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
         id = platform.randomLong() | 1;
@@ -177,6 +178,11 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         if (guarded != null) {
             guarded.run(site -> site.onControllerMessage(from, message));
         }
+    }
+
+    @Override
+    public void prepare(NetworkConfig config) {
+        ladders.prepare(config);
     }
 
     @Override

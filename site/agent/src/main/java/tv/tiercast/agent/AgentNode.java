@@ -23,12 +23,14 @@ public final class AgentNode {
     public AgentNode(Platform platform, AgentSettings settings, Consumer<Topology> topologies) {
         Loop pulses = platform.newLoop("pulses", Urgency.PULSE);
         Loop counting = platform.newLoop("figures");
+        Loop catalogs = platform.newLoop("catalogs");
         for (LaneSettings lane : settings.lanes()) {
             lanes.add(new AgentLane(
                     platform,
                     platform.newLoop("lane-" + lanes.size(), Urgency.SERVING),
                     pulses,
                     counting,
+                    catalogs,
                     lane,
                     settings,
                     topologies));

@@ -360,6 +360,25 @@ class OwnCutsTest extends SiteThatPlans {
         assertThat(controllers.linkKbps()).isEqualTo(9_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "3, false", "1, true"})
+    void aCutWaitsForNoChangeOfTheCatalog(int changes, boolean byStandby) {
+        if (byStandby) {
+            startStandby();
+        }
+        setQuorum(false);
+        for (int i = 1; i <= changes; i++) {
+            controllers.ratePorts("pon*", 100_000 * i);
+            rig.run(20);
+        }
+        if (byStandby) {
+            rig.agent.kill();
+        }
+        rig.setCapacity(1_000);
+
+        awaitTold(800, byStandby ? 200 : 30);
+    }
+
     @Test
     void theWholePlannerCutsIfTheCatalogHasTheTablesNumberButNotItsTiers() {
         NetworkConfig.Builder other = controllers.network.toBuilder();

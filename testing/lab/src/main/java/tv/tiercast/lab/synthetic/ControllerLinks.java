@@ -1,5 +1,8 @@
 package tv.tiercast.lab.synthetic;
 
+import tv.tiercast.protocol.CatalogFetcher;
+import tv.tiercast.protocol.site.CatalogNotice;
+import tv.tiercast.protocol.site.CatalogRequest;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +43,7 @@ final class ControllerLinks implements LinkHandler {
     }
 
     private final Listener sites;
+    private final CatalogFetcher<Link> fetcher;
     private final Map<Integer, Link> links = new HashMap<>();
     private final Map<Integer, AgentFrame.Builder> frames = new TreeMap<>();
     private final Map<Integer, ShardPresence> leaders = new HashMap<>();
@@ -47,7 +51,8 @@ final class ControllerLinks implements LinkHandler {
     private final Map<Integer, Long> sentMs = new HashMap<>();
     private Topology topology = Topology.getDefaultInstance();
 
-    ControllerLinks(Listener sites) {
+    ControllerLinks(Loop loop, Listener sites) {
+        this.fetcher = new CatalogFetcher<>(loop, loop, new Catalogs());
         this.sites = sites;
     }
 
@@ -114,9 +119,7 @@ final class ControllerLinks implements LinkHandler {
         if (frame.getTopology().getVersion() > topology.getVersion()) {
             onTopology(frame.getTopology());
         }
-        if (frame.hasConfig()) {
-            sites.onCatalog(frame.getConfig());
-        }
+        fetcher.onFrame(link, frame);
         if (frame.hasPresence()) {
             int controller = frame.getPresence().getController();
             if (!link.equals(links.put(controller, link))) {
@@ -125,13 +128,14 @@ final class ControllerLinks implements LinkHandler {
             }
             frame.getPresence().getShardsList().forEach(shard -> onPresence(controller, shard));
         }
-        frame.getMessagesList().forEach(sites::onMessage);
+        frame.getMessagesList().forEach(message -> fetcher.onMessage(link, message));
         flush();
     }
 
     @Override
     public void onClose(Link link) {
         links.values().remove(link);
+        fetcher.onClose(link);
     }
 
     private void onTopology(Topology newest) {
@@ -168,6 +172,23 @@ final class ControllerLinks implements LinkHandler {
             return ControllerFrame.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {
             throw new OperationFailedException("a controller sent a malformed frame", e);
+        }
+    }
+
+    private final class Catalogs implements CatalogFetcher.Listener<Link> {
+        @Override
+        public void ask(Link link, CatalogRequest request) {
+            link.send(AgentFrame.newBuilder().setWantCatalog(request).build().toByteArray());
+        }
+
+        @Override
+        public void onCatalog(Link link, CatalogNotice notice, NetworkConfig catalog) {
+            sites.onCatalog(catalog);
+        }
+
+        @Override
+        public void onMessage(Link link, ToSite message) {
+            sites.onMessage(message);
         }
     }
 }

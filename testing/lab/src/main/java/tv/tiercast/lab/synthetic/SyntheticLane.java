@@ -61,7 +61,7 @@ final class SyntheticLane implements ControllerLinks.Listener {
     private final SplittableRandom random;
     private final Map<Integer, SyntheticSite> sites = new TreeMap<>();
     private final List<SyntheticSite> inTurn;
-    private final ControllerLinks links = new ControllerLinks(this);
+    private final ControllerLinks links;
     private Tally tally = new Tally();
     private long nextBeatNanos;
     private int beats;
@@ -70,6 +70,7 @@ final class SyntheticLane implements ControllerLinks.Listener {
     SyntheticLane(Platform platform, Loop loop, Map<Long, Lineup> catalogs, Population population, int[] ids) {
         this.platform = platform;
         this.loop = loop;
+        this.links = new ControllerLinks(loop, this);
         this.originMs = loop.nowMs() - CLOCK_START_MS;
         this.catalogs = catalogs;
         this.random = population.random("synthetic-lane", ids[0]);
@@ -82,7 +83,7 @@ final class SyntheticLane implements ControllerLinks.Listener {
     void start(List<Address> controllers, int standbys) {
         links.dial(platform.network(), loop, controllers);
         for (int i = 0; i < standbys; i++) {
-            new ControllerLinks(new ControllerLinks.Listener() {}).dial(platform.network(), loop, controllers);
+            new ControllerLinks(loop, new ControllerLinks.Listener() {}).dial(platform.network(), loop, controllers);
         }
         nextBeatNanos = nowNanos() + random.nextLong(BEAT_NANOS / inTurn.size());
         loop.execute(this::beat);

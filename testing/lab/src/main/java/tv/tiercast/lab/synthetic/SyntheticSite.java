@@ -1,5 +1,7 @@
 package tv.tiercast.lab.synthetic;
 
+import com.google.common.collect.Lists;
+import tv.tiercast.protocol.site.EarlierCatalog;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +125,7 @@ final class SyntheticSite implements SyntheticWorld {
         keysVersion = Math.max(keysVersion, message.getKeys().getVersion());
         Lineup catalog = message.hasEntry() ? lane.catalog(message.getEntry().getConfigVersion()) : null;
         if (catalog != null && catalog.version() > entryVersion()) {
-            settings = SiteTerms.Wanted.of(catalog, message.getEntry(), message.getEarlierCatalogsList());
+            settings = SiteTerms.Wanted.of(catalog, message.getEntry(), Lists.transform(message.getEarlierCatalogsList(), EarlierCatalog::getConfig));
         }
         if (message.hasDeclared()) {
             steward.onDeclared(message.getDeclared(), nowMs());
