@@ -69,6 +69,8 @@ if since 0.6.0; then
   for viewer in 1 2 3 4; do
     call "$API/v1/history/viewers/$viewer?at_ms=$at_ms" -o "history/$viewer.json"
   done
+  # The answers may tell of the present minute too.
+  sleep 130
 fi
 
 # Viewers that are killed stay in the ledger. The audit trail follows within 3 s.
