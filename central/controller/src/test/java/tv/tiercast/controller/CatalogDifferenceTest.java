@@ -1,14 +1,13 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.controller.operator.DeclarationOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.CatalogContents;
@@ -19,7 +18,6 @@ import tv.tiercast.protocol.site.CatalogAnswer;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Document;
-import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 
 /** What the controllers send to an agent when 400 channels change a little. */
@@ -32,7 +30,8 @@ class CatalogDifferenceTest {
 
     @BeforeEach
     void connect() {
-        cluster.configure(network -> network.clearChannels().addAllChannels(BuiltIn.network(400).getChannelsList()));
+        cluster.configure(network ->
+                network.clearChannels().addAllChannels(BuiltIn.network(400).getChannelsList()));
         cluster.run(100);
         cluster.world.network().tapFrames((from, to, bytes) -> {
             if (!cluster.controllers.contains(from) || cluster.controllers.contains(to)) {
@@ -98,7 +97,8 @@ class CatalogDifferenceTest {
         var cutOff = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
         for (int i = 0; i <= SettingsEdits.KEPT_CONFIGS; i++) {
             String name = "renamed-" + i;
-            cluster.configure(network -> network.setChannels(300, network.getChannels(300).toBuilder().setName(name)));
+            cluster.configure(network -> network.setChannels(
+                    300, network.getChannels(300).toBuilder().setName(name)));
         }
         cluster.run(5_000);
         answers.clear();
@@ -152,7 +152,9 @@ class CatalogDifferenceTest {
 
         assertThat(cluster.declare(0, 0, TestCluster.declaration(1, 5_000)).getState())
                 .isEqualTo(DeclarationOutcome.State.IN_FORCE);
-        assertThat(agent.received).noneMatch(message -> message.getEntry().getConfigVersion() == catalog().getVersion());
+        assertThat(agent.received)
+                .noneMatch(message ->
+                        message.getEntry().getConfigVersion() == catalog().getVersion());
     }
 
     @Test
@@ -167,7 +169,7 @@ class CatalogDifferenceTest {
         cluster.await("the successor to own the site", successor::owns);
 
         ToSite grant =
-                successor.received.stream().filter(ToSite::hasGrant).findFirst().orElseThrow();
+                successor.received.stream().filter(message -> message.getGrant().hasDeclared()).findFirst().orElseThrow();
         assertThat(grant.getEarlierCatalogsList())
                 .singleElement()
                 .matches(earlier -> earlier.getConfig()
@@ -190,6 +192,8 @@ class CatalogDifferenceTest {
     }
 
     private NetworkConfig catalog() {
-        return cluster.operator(0).settings().getConfig().toBuilder().clearSites().build();
+        return cluster.operator(0).settings().getConfig().toBuilder()
+                .clearSites()
+                .build();
     }
 }

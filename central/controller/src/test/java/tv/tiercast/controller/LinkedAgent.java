@@ -1,16 +1,16 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.protocol.CatalogFetcher;
-import tv.tiercast.protocol.site.CatalogNotice;
-import tv.tiercast.protocol.site.CatalogRequest;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import tv.tiercast.protocol.CatalogFetcher;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.AgentFrame;
+import tv.tiercast.protocol.site.CatalogNotice;
+import tv.tiercast.protocol.site.CatalogRequest;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ShardPresence;
@@ -46,7 +46,8 @@ class LinkedAgent implements LinkHandler {
         this.fetcher = new CatalogFetcher<>(loop, loop, new CatalogFetcher.Listener<>() {
             @Override
             public void ask(Link link, CatalogRequest request) {
-                link.send(AgentFrame.newBuilder().setWantCatalog(request).build().toByteArray());
+                link.send(
+                        AgentFrame.newBuilder().setWantCatalog(request).build().toByteArray());
             }
 
             @Override

@@ -1,18 +1,18 @@
 package tv.tiercast.replication;
 
-import java.time.Duration;
-import tv.tiercast.replication.wire.DirectoryFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.replication.store.DataFolder;
+import tv.tiercast.replication.wire.DirectoryFile;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Document;
@@ -84,7 +84,11 @@ class SettingsDifferenceTest {
         cluster.run(100);
         cluster.machine(3).powerLoss();
 
-        assertThat(new DataFolder(folderOf(3)).readDirectory().orElseThrow().getDirectory().getSettings())
+        assertThat(new DataFolder(folderOf(3))
+                        .readDirectory()
+                        .orElseThrow()
+                        .getDirectory()
+                        .getSettings())
                 .isEqualTo(settings);
     }
 
@@ -149,7 +153,8 @@ class SettingsDifferenceTest {
     private long wholeVersionAt(int id) throws IOException {
         cluster.run(100);
         cluster.machine(id).kill();
-        byte[] whole = SnapshotFile.read(folderOf(id), "directory").orElseThrow().get(0);
+        byte[] whole =
+                SnapshotFile.read(folderOf(id), "directory").orElseThrow().get(0);
         cluster.machine(id).kill();
         cluster.start(id);
         cluster.run(3_000);

@@ -1,7 +1,5 @@
 package tv.tiercast.cli.rehearsal;
 
-import tv.tiercast.protocol.CatalogContents;
-import tv.tiercast.runtime.Document;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -13,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.protocol.CatalogContents;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.SiteReceipt;
@@ -31,6 +30,7 @@ import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.protocol.site.ViewerOverrides;
 import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.runtime.Document;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;

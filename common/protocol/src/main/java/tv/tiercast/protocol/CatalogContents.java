@@ -1,8 +1,5 @@
 package tv.tiercast.protocol;
 
-import tv.tiercast.protocol.site.CatalogNotice;
-import tv.tiercast.protocol.site.CatalogAnswer;
-import tv.tiercast.protocol.site.ControllerFrame;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
@@ -10,6 +7,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.function.Supplier;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.site.CatalogAnswer;
+import tv.tiercast.protocol.site.CatalogNotice;
+import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Document;
 

@@ -101,7 +101,9 @@ final class CopyScript {
 
     private int commonLength(int from, ByteBuffer result, int at) {
         int most = Math.min(base.limit() - from, result.limit() - at);
-        int length = base.getLong(from) == result.getLong(at) ? base.slice(from, most).mismatch(result.slice(at, most)) : 0;
+        int length = base.getLong(from) == result.getLong(at)
+                ? base.slice(from, most).mismatch(result.slice(at, most))
+                : 0;
         return length < 0 ? most : length;
     }
 

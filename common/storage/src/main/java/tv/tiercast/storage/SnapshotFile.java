@@ -86,7 +86,8 @@ public final class SnapshotFile {
         }
         int format = in.getInt();
         if (format != FORMAT && format != GUARDED_FORMAT) {
-            throw new IOException(name + " is in snapshot format " + format + "; this release reads up to " + GUARDED_FORMAT);
+            throw new IOException(
+                    name + " is in snapshot format " + format + "; this release reads up to " + GUARDED_FORMAT);
         }
         List<ByteBuffer> chunks = new ArrayList<>();
         while (in.position() < checkedBytes) {

@@ -49,14 +49,14 @@ class SnapshotFileTest {
 
     @Test
     void aLaterFormatIsRefusedAndNotTakenForDamage(@TempDir Path folder) throws IOException {
-        ByteBuffer file = ByteBuffer.allocate(12).putInt(0xD7534E50).putInt(2);
+        ByteBuffer file = ByteBuffer.allocate(12).putInt(0xD7534E50).putInt(3);
         CRC32C crc = new CRC32C();
         crc.update(file.array(), 0, 8);
         Files.write(folder.resolve("state"), file.putInt((int) crc.getValue()).array());
         try (Platform platform = RealPlatform.withoutLinks()) {
             assertThatThrownBy(() -> SnapshotFile.read(platform.disk(folder), "state"))
                     .isNotInstanceOf(DamagedFileException.class)
-                    .hasMessageContaining("snapshot format 2");
+                    .hasMessageContaining("snapshot format 3");
         }
     }
 

@@ -152,8 +152,7 @@ final class SiteLimits {
             return null;
         }
         return obstacleTo(delivered) == FallbackObstacle.NO_OBSTACLE
-                ? new EarlyCut(
-                        delivered, budget, requireNonNull(world.catalogOf(delivered.configVersion())))
+                ? new EarlyCut(delivered, budget, requireNonNull(world.catalogOf(delivered.configVersion())))
                 : null;
     }
 

@@ -1,12 +1,9 @@
 package tv.tiercast.agent;
 
-import tv.tiercast.protocol.CatalogContents;
-import tv.tiercast.runtime.Document;
-import com.google.protobuf.ByteString;
-import tv.tiercast.protocol.site.CatalogRequest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +22,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.CatalogContents;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.EndedCut;
@@ -42,6 +40,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.Attach;
+import tv.tiercast.protocol.site.CatalogRequest;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.KeyNote;
@@ -57,6 +56,7 @@ import tv.tiercast.protocol.site.ViewerOverrides;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.Document;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;

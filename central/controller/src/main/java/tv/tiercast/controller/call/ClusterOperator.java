@@ -1,10 +1,7 @@
 package tv.tiercast.controller.call;
 
-import java.io.IOException;
-import tv.tiercast.controller.node.ClusterView;
-import tv.tiercast.controller.node.StoredSettings;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +14,10 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.node.RefusedAgents;
+import tv.tiercast.controller.node.StoredSettings;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.FleetFigures;
 import tv.tiercast.controller.operator.HealthCheck;
@@ -30,7 +29,6 @@ import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ExpiryConcern;
-import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ports.PortsWrites;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.replication.Cluster;
@@ -135,7 +133,8 @@ public final class ClusterOperator implements Operator {
         }
         Running now = running;
         return cluster.updateSettings(
-                next.getRevision(), encode(next, now == null ? null : now.vitals.node().fleet()));
+                next.getRevision(),
+                encode(next, now == null ? null : now.vitals.node().fleet()));
     }
 
     @Override

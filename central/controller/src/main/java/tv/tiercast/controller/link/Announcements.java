@@ -1,14 +1,10 @@
 package tv.tiercast.controller.link;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
-import tv.tiercast.controller.operator.Settings;
-import tv.tiercast.controller.restore.Seals;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Presence;
-import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;

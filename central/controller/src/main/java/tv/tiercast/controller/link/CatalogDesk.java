@@ -1,12 +1,12 @@
 package tv.tiercast.controller.link;
 
-import tv.tiercast.protocol.CatalogContents;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.protobuf.ByteString;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.protocol.CatalogContents;
 import tv.tiercast.protocol.site.CatalogAnswer;
 import tv.tiercast.protocol.site.CatalogRequest;
 import tv.tiercast.protocol.site.ControllerFrame;
@@ -31,7 +31,8 @@ final class CatalogDesk {
     private final LoadingCache<Step, byte[]> answers = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(KEPT_ANSWERS)
-            .build(CacheLoader.from(step -> CatalogContents.answerWith(step.to, step.from).build().toByteArray()));
+            .build(CacheLoader.from(step ->
+                    CatalogContents.answerWith(step.to, step.from).build().toByteArray()));
 
     CatalogDesk(Loop loop, NodeContext node) {
         this.loop = loop;

@@ -1,6 +1,5 @@
 package tv.tiercast.controller.link;
 
-import org.jspecify.annotations.Nullable;
 import static tv.tiercast.runtime.Link.Precedence.AHEAD;
 
 import com.google.common.primitives.Bytes;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
@@ -133,7 +133,8 @@ final class LinkLane implements LinkHandler {
         linkCount = links.size();
         guard.keepInformed(link, Announcements::revocations);
         if (announced != null) {
-            agent.nameCatalog(Announcements.network(announced), announced.lineup().version());
+            agent.nameCatalog(
+                    Announcements.network(announced), announced.lineup().version());
         }
         agent.probeKey = probes.issueKey();
         agent.send(

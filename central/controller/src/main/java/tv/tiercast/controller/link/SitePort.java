@@ -1,13 +1,13 @@
 package tv.tiercast.controller.link;
 
-import org.jspecify.annotations.Nullable;
-import tv.tiercast.controller.node.ClusterView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.node.RefusedAgents;
 import tv.tiercast.controller.restore.LostSettings;

@@ -1,21 +1,16 @@
 package tv.tiercast.controller.node;
 
-import tv.tiercast.protocol.CatalogContents;
-import com.google.protobuf.ByteString;
-import java.io.IOException;
-import java.util.Optional;
-import tv.tiercast.runtime.Document;
-import tv.tiercast.protocol.site.CatalogNotice;
-import tv.tiercast.protocol.site.EarlierCatalog;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,9 +25,12 @@ import tv.tiercast.controller.operator.SiteOverrides;
 import tv.tiercast.controller.restore.Seals;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.protocol.CatalogContents;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.site.CatalogNotice;
+import tv.tiercast.protocol.site.EarlierCatalog;
 import tv.tiercast.protocol.site.SiteEntry;
 import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.site.SiteSettings;
@@ -40,6 +38,7 @@ import tv.tiercast.protocol.site.ViewerOverrides;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.Document;
 import tv.tiercast.runtime.OperationFailedException;
 
 /** One version of the directory, with its settings compiled. Immutable, so all loops share it. */
@@ -101,7 +100,8 @@ public final class ClusterView {
     }
 
     private static CatalogNotice noticeOf(Settings settings, Document catalog) {
-        CatalogNotice.Builder notice = CatalogContents.noticeOf(settings.getConfig().getVersion(), catalog)
+        CatalogNotice.Builder notice = CatalogContents.noticeOf(
+                        settings.getConfig().getVersion(), catalog)
                 .addAllSeals(Seals.catalogOf(settings).getSealsList())
                 .setFounding(settings.getFounding());
         return (settings.hasRestoredFrom() ? notice.setRestoredFrom(settings.getRestoredFrom()) : notice).build();

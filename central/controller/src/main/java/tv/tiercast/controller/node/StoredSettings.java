@@ -1,10 +1,10 @@
 package tv.tiercast.controller.node;
 
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -87,7 +87,12 @@ public final class StoredSettings {
         for (NetworkConfig earlier : next.getEarlierConfigsList()) {
             write(Settings.EARLIER_CONFIGS_FIELD_NUMBER, earlier, out);
         }
-        next.toBuilder().clearRevision().clearConfig().clearEarlierConfigs().build().writeTo(out);
+        next.toBuilder()
+                .clearRevision()
+                .clearConfig()
+                .clearEarlierConfigs()
+                .build()
+                .writeTo(out);
         out.checkNoSpaceLeft();
         return UnsafeByteOperations.unsafeWrap(bytes);
     }

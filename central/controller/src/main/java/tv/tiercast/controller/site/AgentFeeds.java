@@ -12,7 +12,6 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.chain.SiteReceipt;
-import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
 

@@ -1,18 +1,18 @@
 package tv.tiercast.replication.directory;
 
-import java.util.Optional;
-import tv.tiercast.runtime.Document;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.ShardMachine;
 import tv.tiercast.replication.wire.DirectoryState;
+import tv.tiercast.runtime.Document;
 
 /** The directory as a replicated value: an entry replaces it if its version is higher, unless it has a difference from other settings. */
 public final class DirectoryMachine implements ShardMachine {

@@ -1,6 +1,5 @@
 package tv.tiercast.replication.directory;
 
-import tv.tiercast.runtime.Document;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.wire.DirectoryState;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.Document;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 

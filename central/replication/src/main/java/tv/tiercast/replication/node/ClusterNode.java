@@ -1,6 +1,5 @@
 package tv.tiercast.replication.node;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -9,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -564,10 +564,8 @@ public final class ClusterNode implements Cluster {
         public void onCaller(Hello caller, Link link) {
             loop().execute(() -> {
                 if (roster.wantsDirectoryOf(caller, loop().nowMs())) {
-                    link.send(notice().toBuilder()
-                            .setWantsDirectory(true)
-                            .build()
-                            .toByteArray());
+                    link.send(
+                            notice().toBuilder().setWantsDirectory(true).build().toByteArray());
                 }
             });
         }

@@ -1,12 +1,10 @@
 package tv.tiercast.replication.node;
 
 import com.google.protobuf.ByteString;
-import java.util.Optional;
-import tv.tiercast.runtime.Document;
-import tv.tiercast.replication.directory.SettingsDifferences;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +13,13 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.directory.Directories;
 import tv.tiercast.replication.directory.Edit;
+import tv.tiercast.replication.directory.SettingsDifferences;
 import tv.tiercast.replication.wire.DirectoryState;
 import tv.tiercast.replication.wire.Hello;
 import tv.tiercast.replication.wire.Notice;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.Document;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.OperationFailedException;
 

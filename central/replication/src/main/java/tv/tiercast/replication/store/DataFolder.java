@@ -1,6 +1,5 @@
 package tv.tiercast.replication.store;
 
-import tv.tiercast.runtime.Document;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.wire.Checkpoint;
 import tv.tiercast.replication.wire.DirectoryFile;
 import tv.tiercast.runtime.Disk;
+import tv.tiercast.runtime.Document;
 import tv.tiercast.storage.SnapshotFile;
 
 /** The snapshot files of a controller's folder. Every call blocks. */

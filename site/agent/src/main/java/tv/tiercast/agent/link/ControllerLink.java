@@ -1,9 +1,5 @@
 package tv.tiercast.agent.link;
 
-import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.site.CatalogNotice;
-import tv.tiercast.protocol.site.CatalogRequest;
-import tv.tiercast.protocol.site.Topology;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -15,13 +11,17 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.AgentFrame;
+import tv.tiercast.protocol.site.CatalogNotice;
+import tv.tiercast.protocol.site.CatalogRequest;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.ShardPresence;
+import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;

@@ -1,18 +1,18 @@
 package tv.tiercast.agent.link;
 
-import java.util.concurrent.Executor;
-import tv.tiercast.protocol.CatalogFetcher;
-import tv.tiercast.protocol.site.CatalogNotice;
-import tv.tiercast.protocol.site.CatalogRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import tv.tiercast.protocol.CatalogFetcher;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.site.CatalogNotice;
+import tv.tiercast.protocol.site.CatalogRequest;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SealedCatalogs;
@@ -62,7 +62,13 @@ public final class Controllers {
     private Topology topology = Topology.getDefaultInstance();
 
     /** @param worker where catalogs are unpacked */
-    public Controllers(Network network, Loop loop, Executor worker, SiteClock clock, UnaryOperator<Address> routes, Listener listener) {
+    public Controllers(
+            Network network,
+            Loop loop,
+            Executor worker,
+            SiteClock clock,
+            UnaryOperator<Address> routes,
+            Listener listener) {
 
         this.network = network;
         this.loop = loop;
@@ -168,7 +174,8 @@ public final class Controllers {
 
     private boolean isNewest(Fetched fetched) {
         return links.stream()
-                .allMatch(link -> link.catalog == null || link.catalog.config.getVersion() <= fetched.config.getVersion());
+                .allMatch(link ->
+                        link.catalog == null || link.catalog.config.getVersion() <= fetched.config.getVersion());
     }
 
     private void handBackTo(ControllerLink link) {
@@ -178,7 +185,9 @@ public final class Controllers {
     private void keepCatalogsOf(List<ControllerLink> some) {
         for (ControllerLink link : some) {
             Fetched named = link.catalog;
-            if (named != null && isNewest(named) && (!catalog.isOfAnotherCluster(named.notice) || isOurs(named.notice))) {
+            if (named != null
+                    && isNewest(named)
+                    && (!catalog.isOfAnotherCluster(named.notice) || isOurs(named.notice))) {
                 catalog.onNewest(named.notice, named.config);
             }
         }

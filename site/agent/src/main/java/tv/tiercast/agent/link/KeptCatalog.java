@@ -62,7 +62,9 @@ final class KeptCatalog {
             kept = SealedCatalog.newBuilder()
                     .setConfig(
                             notice.hasRestoredFrom()
-                                    ? catalog.toBuilder().setVersion(versionOf(notice)).build()
+                                    ? catalog.toBuilder()
+                                            .setVersion(versionOf(notice))
+                                            .build()
                                     : catalog)
                     .addAllSeals(notice.getSealsList())
                     .setFounding(notice.getFounding())

@@ -1,12 +1,12 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.protocol.site.EarlierCatalog;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.site.EarlierCatalog;
 import tv.tiercast.protocol.site.SiteEntry;
 
 /** The newest catalog for which a site also has its entry, and the catalogs that its ledger may still be planned under. */

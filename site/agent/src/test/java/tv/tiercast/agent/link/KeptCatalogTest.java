@@ -1,12 +1,12 @@
 package tv.tiercast.agent.link;
 
-import tv.tiercast.protocol.CatalogContents;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.CatalogContents;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.CatalogNotice;
 import tv.tiercast.protocol.site.SealedCatalog;

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.site.EarlierCatalog;
 import tv.tiercast.protocol.site.SiteEntry;
 
 class KnownSettingsTest {
@@ -19,7 +20,7 @@ class KnownSettingsTest {
                 .setConfigVersion(GENERATION)
                 .setGeneration(GENERATION)
                 .build();
-        settings.take(entry, Lineup.of(catalog(GENERATION, 1)), List.of(catalog(2, 2)));
+        settings.take(entry, Lineup.of(catalog(GENERATION, 1)), List.of(EarlierCatalog.newBuilder().setConfig(catalog(2, 2)).build()));
 
         settings.assume(2, catalog(4, 4));
         settings.assume(5, catalog(4, 4));

@@ -1,8 +1,5 @@
 package tv.tiercast.lab.synthetic;
 
-import tv.tiercast.protocol.CatalogFetcher;
-import tv.tiercast.protocol.site.CatalogNotice;
-import tv.tiercast.protocol.site.CatalogRequest;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,9 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.CatalogFetcher;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.AgentFrame;
+import tv.tiercast.protocol.site.CatalogNotice;
+import tv.tiercast.protocol.site.CatalogRequest;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ShardPresence;

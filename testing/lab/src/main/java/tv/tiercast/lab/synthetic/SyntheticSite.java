@@ -1,7 +1,6 @@
 package tv.tiercast.lab.synthetic;
 
 import com.google.common.collect.Lists;
-import tv.tiercast.protocol.site.EarlierCatalog;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +21,7 @@ import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Attach;
+import tv.tiercast.protocol.site.EarlierCatalog;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.SiteKeys;
@@ -125,7 +125,10 @@ final class SyntheticSite implements SyntheticWorld {
         keysVersion = Math.max(keysVersion, message.getKeys().getVersion());
         Lineup catalog = message.hasEntry() ? lane.catalog(message.getEntry().getConfigVersion()) : null;
         if (catalog != null && catalog.version() > entryVersion()) {
-            settings = SiteTerms.Wanted.of(catalog, message.getEntry(), Lists.transform(message.getEarlierCatalogsList(), EarlierCatalog::getConfig));
+            settings = SiteTerms.Wanted.of(
+                    catalog,
+                    message.getEntry(),
+                    Lists.transform(message.getEarlierCatalogsList(), EarlierCatalog::getConfig));
         }
         if (message.hasDeclared()) {
             steward.onDeclared(message.getDeclared(), nowMs());
