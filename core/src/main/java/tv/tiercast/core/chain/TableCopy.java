@@ -165,6 +165,10 @@ final class TableCopy {
         if (maxFallbackRecords == 0) {
             return FallbackObstacle.OLD_RELEASE;
         }
+        // A disk that is lost may have delivered that install, whose numbers a fallback would use again.
+        if (mayLackFallback && unconfirmed() != null) {
+            return FallbackObstacle.DOUBTED_TABLE;
+        }
         return delivered().version() - table.version() < maxFallbackRecords
                 ? FallbackObstacle.NO_OBSTACLE
                 : FallbackObstacle.TOO_MANY_CUTS;

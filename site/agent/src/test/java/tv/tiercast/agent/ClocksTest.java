@@ -184,7 +184,10 @@ class ClocksTest {
         rig.run(5_000);
         long nowMs = rig.controllers.siteNowMs();
         rig.controllers.raiseGoals();
-        rig.run(15);
+        rig.await(
+                "the record for the new goals",
+                25,
+                () -> rig.controllers.ledger.configVersion() == rig.controllers.network.getVersion());
         assertThat(nowMs - rig.controllers.oldestMeasurementMs())
                 .as("a full window")
                 .isGreaterThan(2_800);

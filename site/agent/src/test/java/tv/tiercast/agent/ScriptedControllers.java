@@ -177,7 +177,7 @@ final class ScriptedControllers {
     }
 
     /** Makes {@link #JOIN_KBPS} the lowest tier. */
-    private void withdrawLowTiers() {
+    void withdrawLowTiers() {
         NetworkConfig.Builder next = network.toBuilder().setVersion(network.getVersion() + 1);
         for (ChannelConfig.Builder channel : next.getChannelsBuilderList()) {
             while (channel.getTiers(0).getKbps() < JOIN_KBPS) {

@@ -35,6 +35,15 @@ class UnconfirmedInstallTest {
         assertThat(numberOfFallbackAfterLosingTheDisk()).isGreaterThan(unconfirmed);
     }
 
+    @Test
+    void norThatOfOneUnderTheSameCatalog() {
+        rig.player(2).ask(6);
+        rig.await("its delivery", 100, () -> rig.holdings.containsKey(2L));
+        long unconfirmed = rig.holdings.get(2L).getNumber();
+
+        assertThat(numberOfFallbackAfterLosingTheDisk()).isGreaterThan(unconfirmed);
+    }
+
     private long numberOfFallbackAfterLosingTheDisk() {
         rig.forwarder.powerLoss();
         rig.forwarder.disk().erase();

@@ -267,7 +267,9 @@ class WebPlayersTest extends WebPlayerRig {
         }
         ticket = site.ticket(2);
         settled("/v1/tune", "{'channel': 6, 'device': 'tv'}");
-        site.script(cluster -> cluster.leaveRoomForGroups(1));
+        site.script(ScriptedControllers::withdrawLowTiers);
+        site.await(cluster -> cluster.ledger.configVersion() == cluster.network.getVersion());
+        site.script(cluster -> cluster.declare(ScriptedControllers.JOIN_KBPS));
 
         site.await(cluster -> {
             assertThat(cluster.summary.getUntoldList()).doesNotContain(1L);
