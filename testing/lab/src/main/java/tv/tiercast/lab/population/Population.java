@@ -15,6 +15,7 @@ import tv.tiercast.lab.link.ViewerLink;
 import tv.tiercast.lab.optimum.Demand;
 import tv.tiercast.lab.optimum.Optimum;
 import tv.tiercast.lab.scenario.Action;
+import tv.tiercast.lab.scenario.Event;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -104,6 +105,19 @@ public final class Population {
         double sigma = scenario.sites().spread();
         double factor = StrictMath.exp(sigma * Normal.quantile(quantile(site, SIZE_STRIDE)) - sigma * sigma / 2);
         return (int) Math.min(MAX_VIEWERS_PER_SITE, Math.round(scenario.sites().viewers() * factor));
+    }
+
+    /** About how large the site's audience would be if all its arrivals came, and nobody left. */
+    public double mostViewers(int site) {
+        double viewers = viewerCount(site);
+        for (Event event : scenario.events()) {
+            if (event.action() instanceof Action.Flow flow
+                    && flow.way() == Action.Flow.Way.ARRIVE
+                    && flow.sites().contains(site)) {
+                viewers *= 1 + flow.share();
+            }
+        }
+        return Math.min(MAX_VIEWERS_PER_SITE, viewers);
     }
 
     /** Indexes below {@link #viewerCount} are the first audience; use the next ones for those who come later. */
