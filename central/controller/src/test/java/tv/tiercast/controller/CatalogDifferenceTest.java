@@ -168,8 +168,10 @@ class CatalogDifferenceTest {
         TestAgent successor = cluster.agent(0);
         cluster.await("the successor to own the site", successor::owns);
 
-        ToSite grant =
-                successor.received.stream().filter(message -> message.getGrant().hasDeclared()).findFirst().orElseThrow();
+        ToSite grant = successor.received.stream()
+                .filter(message -> message.getGrant().hasDeclared())
+                .findFirst()
+                .orElseThrow();
         assertThat(grant.getEarlierCatalogsList())
                 .singleElement()
                 .matches(earlier -> earlier.getConfig()

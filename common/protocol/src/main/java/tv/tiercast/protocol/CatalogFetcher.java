@@ -130,7 +130,8 @@ public final class CatalogFetcher<L> {
         } else {
             hold(source, message);
             ToSite.Builder rest = message.toBuilder().clearEntry().clearEarlierCatalogs();
-            listener.onMessage(link, (message.getGrant().hasDeclared() ? rest.clearGrant().clearGranted() : rest).build());
+            listener.onMessage(
+                    link, (message.getGrant().hasDeclared() ? rest.clearGrant().clearGranted() : rest).build());
             advance(link, source);
         }
     }

@@ -20,7 +20,10 @@ class KnownSettingsTest {
                 .setConfigVersion(GENERATION)
                 .setGeneration(GENERATION)
                 .build();
-        settings.take(entry, Lineup.of(catalog(GENERATION, 1)), List.of(EarlierCatalog.newBuilder().setConfig(catalog(2, 2)).build()));
+        settings.take(
+                entry,
+                Lineup.of(catalog(GENERATION, 1)),
+                List.of(EarlierCatalog.newBuilder().setConfig(catalog(2, 2)).build()));
 
         settings.assume(2, catalog(4, 4));
         settings.assume(5, catalog(4, 4));

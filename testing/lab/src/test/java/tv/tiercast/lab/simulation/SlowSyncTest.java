@@ -72,9 +72,9 @@ class SlowSyncTest {
         SimulatedRun lossless = SimulatedRun.of(seed, "messages_lost: 0\n" + BUSY_SITES.formatted(node, syncMs));
         assertEachIsSettled(waits(lossless.history(), site -> true), twoSyncsMs, 50);
         assertEachIsSettled(waits, twoSyncsMs, RETRY_PAUSE_MS + 50);
-        assertThat(p99(waits.stream().filter(wait -> !wait.isOvertaken()).map(wait -> wait.ms(wait.dueUs))))
+        assertThat(p99(waits.stream().filter(wait -> !wait.isOvertaken()).map(wait -> wait.ms(wait.sentUs))))
                 .isLessThan(twoSyncsMs + 50);
-        assertThat(p99(waits.stream().map(wait -> wait.ms(Math.max(wait.dueUs, wait.overtakenUs)))))
+        assertThat(p99(waits.stream().map(wait -> wait.ms(wait.isOvertaken() ? wait.overtakenUs : wait.sentUs))))
                 .as("the fallback is answered within two syncs")
                 .isLessThan(twoSyncsMs + 50);
     }
