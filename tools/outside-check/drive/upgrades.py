@@ -55,7 +55,7 @@ class Upgrades:
         with contextlib.ExitStack() as lone_is_unheard:
             lone_is_unheard.enter_context(self._faults.cut_off("b"))
             self._monitors["b"].read(CUT_SITES[1], loads[CUT_SITES[1]] * 2 // 3)
-            wait_until("a fallback of the earlier release", lambda: self._monitors["b"].fallbacks[CUT_SITES[1]])
+            self._await_fit(CUT_SITES[1])
             self._desks[SHORT_SITES[1]].declare(SHORT_KBPS[1] - 1000)
             with self._faults.stopped(CONTROLLERS), self._faults.cut_off("a"):
                 time.sleep(1)
