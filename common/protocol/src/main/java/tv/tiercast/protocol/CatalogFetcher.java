@@ -87,7 +87,7 @@ public final class CatalogFetcher<L> {
     private @Nullable Prepared prepared;
     private boolean preparing;
 
-    /** @param worker unpacks and prepares catalogs, which no cut should wait for */
+    /** The worker unpacks and prepares catalogs, which no cut should wait for. */
     public CatalogFetcher(Loop loop, Executor worker, Listener<L> listener) {
         this.loop = loop;
         this.worker = worker;

@@ -33,7 +33,7 @@ public record DataFolder(Disk disk) {
         return Optional.of(DirectoryFile.parseFrom(newer.map(Document::bytes).orElse(whole.get())));
     }
 
-    /** @param file an encoded {@link DirectoryFile} */
+    /** Takes an encoded {@link DirectoryFile}. */
     public void writeDirectory(ByteString file) throws IOException {
         SnapshotFile.writeGuarded(disk, DIRECTORY, List.of(file.asReadOnlyByteBuffer()));
         delete(DIRECTORY_DIFFERENCE);

@@ -61,7 +61,7 @@ public final class Controllers {
     private List<ShardRoute> shards;
     private Topology topology = Topology.getDefaultInstance();
 
-    /** @param worker where catalogs are unpacked */
+    /** Catalogs are unpacked on the worker. */
     public Controllers(
             Network network,
             Loop loop,
