@@ -99,6 +99,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [data-folders-are-world-readable](data-folders-are-world-readable.md): Any local user could read the master ticket key.
 - [dead-forwarder-darkens-its-sites](dead-forwarder-darkens-its-sites.md): A dead forwarder darkens its sites.
 - [dead-lowest-tier-keeps-its-viewers](dead-lowest-tier-keeps-its-viewers.md): Viewers stayed on a dead or disabled lowest tier, and were put on one.
+- [dead-tier-is-blamed-on-the-configuration](dead-tier-is-blamed-on-the-configuration.md): `why` said that the configuration had changed when an encoder stopped.
 - [dead-tier-passes-its-viewers-over](dead-tier-passes-its-viewers-over.md): A dead tier's viewers were lowered though a higher tier fitted.
 - [dearer-ladder-drops-a-divided-line](dearer-ladder-drops-a-divided-line.md): A slightly dearer ladder dropped every screen of a divided line.
 - [delivered-request-is-refused-after-an-old-disk](delivered-request-is-refused-after-an-old-disk.md): A request that had been delivered was refused after an old disk.
@@ -109,6 +110,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [disk-of-earlier-restore](disk-of-earlier-restore.md): A disk from an earlier restore of the same backup replaced the cluster's settings.
 - [distant-phone-is-lowered](distant-phone-is-lowered.md): A distant phone was put on the lowest tier.
 - [ditto-marks-as-names](ditto-marks-as-names.md): A ditto mark became a channel, or left a site out of its region.
+- [download-lowers-the-tv](download-lowers-the-tv.md): What a line dropped of a download counted as its box's loss.
 - [draining-site-shows-nowhere](draining-site-shows-nowhere.md): A removed site that still served viewers showed nowhere.
 - [dual-stack-standby-loses-viewer](dual-stack-standby-loses-viewer.md): A standby wrote to an IPv4 viewer from its IPv6 socket.
 - [earlier-mend-disarms-number-skip](earlier-mend-disarms-number-skip.md): An earlier mend kept an owner from skipping a lost fallback's numbers.
@@ -131,6 +133,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [failing-disk-stops-the-forwarder](failing-disk-stops-the-forwarder.md): A forwarder did not start on a failing or read-only disk.
 - [fallback-lost](fallback-lost.md): A fallback that viewers have heard can be lost.
 - [fallback-reuses-a-lost-number](fallback-reuses-a-lost-number.md): A fallback reused the number of a lost one.
+- [fallback-takes-a-lost-installs-number](fallback-takes-a-lost-installs-number.md): A fallback took the number of an install that a lost disk had delivered.
 - [fast-clock-dates-a-ticket](fast-clock-dates-a-ticket.md): A ticket dated by a fast clock outranked later ones.
 - [fast-clock-deletes-rules](fast-clock-deletes-rules.md): One fast clock deleted running rules and disabled tiers.
 - [fast-clock-prolongs-expiries](fast-clock-prolongs-expiries.md): One fast clock prolonged tickets, cuts and disabled tiers.
@@ -197,6 +200,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [java-update-stops-restarts](java-update-stops-restarts.md): After an update of Java, `up` could restart no node.
 - [jitter-never-raises](jitter-never-raises.md): Readings that wobbled kept a recovered site low, and later rises put off earlier ones.
 - [join-after-a-pause-ignores-report](join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
+- [join-beside-a-join-overfills-a-line](join-beside-a-join-overfills-a-line.md): A join beside a mate's join overfilled their line.
 - [join-beside-a-raise-overfills-a-line](join-beside-a-raise-overfills-a-line.md): A join and a neighbour's raise together overfilled their line.
 - [join-commits-an-invalid-network](join-commits-an-invalid-network.md): A join commits a network that no operator could apply.
 - [join-rides-a-raise-that-is-not-made](join-rides-a-raise-that-is-not-made.md): A join rode a mate's raise that was never made.
@@ -359,6 +363,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [priority-change-ends-loss-hold](priority-change-ends-loss-hold.md): A change of priority ended the hold-down for loss.
 - [priority-flood-empties-audit](priority-flood-empties-audit.md): One token could push all other priority changes out of the audit trail.
 - [proxy-keeps-aborted-waits](proxy-keeps-aborted-waits.md): The proxy kept a wait open that its player had given up.
+- [put-off-raise-loses-its-claim](put-off-raise-loses-its-claim.md): A screen whose raise was put off lost its claim.
 - [python-example-dies-offline](python-example-dies-offline.md): The Python example died when its box had no address.
 - [python-example-looks-up-too-late](python-example-looks-up-too-late.md): The Python example looked a silent agent up only every 20 s.
 - [python-example-misses-takeover-on-ipv6](python-example-misses-takeover-on-ipv6.md): Over IPv6, the Python example does not follow a takeover.
@@ -635,6 +640,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [unnumbered-withdrawal-misses-a-cut](unnumbered-withdrawal-misses-a-cut.md): A withdrawal without a sequence does not stop a cut that is on its way.
 - [unplanned-requests-are-never-refused](unplanned-requests-are-never-refused.md): A request that waited seconds to be planned was not refused.
 - [unplayable-for-max-groups](unplayable-for-max-groups.md): A playable channel was refused as `UNPLAYABLE`.
+- [unread-cut-is-not-fitted](unread-cut-is-not-fitted.md): An uplink that shrank with no reading damaged every picture, unseen.
 - [unreported-join-takes-a-mates-room](unreported-join-takes-a-mates-room.md): A join without a report took a critical mate's room.
 - [unreported-site-is-answered-as-empty](unreported-site-is-answered-as-empty.md): `why` and `whatif` answer for an unreported site as if it were empty.
 - [unsaved-cut-is-delivered](unsaved-cut-is-delivered.md): An early cut that could not be saved was delivered, and nobody was told.

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.SiteList;
 import tv.tiercast.api.model.SiteSummary;
@@ -16,6 +17,7 @@ import tv.tiercast.controller.query.SiteAlarm;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.Regions;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.vitals.Concern;
 
@@ -171,6 +173,9 @@ public final class FleetQueries {
         if (state.getDark() > 0) {
             return Condition.DARK;
         }
+        if (concerns(state).anyMatch(concern -> concern.getName().equals(Concerns.PICTURES_DAMAGED))) {
+            return Condition.DAMAGED;
+        }
         if (SiteAlarm.isShort(state)) {
             return Condition.SHORT;
         }
@@ -182,9 +187,10 @@ public final class FleetQueries {
 
     private static int refused(SiteState state) {
         return state.getRefused()
-                + state.getVitalsList().stream()
-                        .flatMap(node -> node.getConcernsList().stream())
-                        .mapToInt(Concern::getRefused)
-                        .sum();
+                + concerns(state).mapToInt(Concern::getRefused).sum();
+    }
+
+    private static Stream<Concern> concerns(SiteState state) {
+        return state.getVitalsList().stream().flatMap(node -> node.getConcernsList().stream());
     }
 }

@@ -42,6 +42,7 @@ import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.protocol.vitals.ViewerDamage;
 
 /**
  * One site on one replica. Its owner writes the records, and the replica checks and keeps them. Queries are answered from
@@ -253,6 +254,11 @@ public final class StoredSite implements SiteView {
     @Override
     public Measurements measurements() {
         return survey.measurements();
+    }
+
+    @Override
+    public List<ViewerDamage> damaged() {
+        return survey.damaged();
     }
 
     @Override

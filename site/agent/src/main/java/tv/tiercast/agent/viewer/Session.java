@@ -9,6 +9,7 @@ import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.Reasons;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -282,7 +283,7 @@ public final class Session extends SessionRow {
                 .setKbps(kbps())
                 .setAddress(address)
                 .setSource(source)
-                .setReason(reason == Reason.SHARED_PORT ? Reason.OWN_LINK : reason)
+                .setReason(Reasons.toldToViewer(reason))
                 .setPriority(Priorities.ofRank(rank()))
                 .build();
     }

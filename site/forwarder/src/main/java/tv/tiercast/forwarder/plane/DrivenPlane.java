@@ -225,6 +225,11 @@ public final class DrivenPlane implements DataPlane {
         return uplink.takeLoss();
     }
 
+    @Override
+    public Arrivals arrivals(long nowUs) {
+        return uplink.arrivals();
+    }
+
     public DrivenPlane withPackages(Supplier<List<LinePackages>> ofLines) {
         packages = new PackagedPorts(ofLines);
         return this;

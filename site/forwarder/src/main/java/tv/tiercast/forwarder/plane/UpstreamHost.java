@@ -80,6 +80,10 @@ final class UpstreamHost {
         return loss.take(memberships.memberships());
     }
 
+    Arrivals arrivals() {
+        return new Arrivals(meter.totalBytes(), meter.countedUntilUs(), leaveTime.stayUs(), loss.newestCounts());
+    }
+
     /** Returns whether to join its flow now. */
     private boolean advance(LeaveChallenge challenge, long roomKbps, long nowUs) {
         meter.read(nowUs);

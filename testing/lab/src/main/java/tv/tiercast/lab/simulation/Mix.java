@@ -14,6 +14,8 @@ public enum Mix {
     FALLBACK,
     /** Three screens share each line, which is often too narrow for them. */
     LINES,
+    /** Such homes change channel at sites so short that the high priorities wait. Nothing fails. */
+    HOMES,
     /** A site is cut off just after it falls back, and a deeper cut begins and ends before it returns. */
     UNHEARD,
     /** Budgets are ample, and what agents and controllers send each other stalls again and again. */
@@ -33,5 +35,7 @@ public enum Mix {
     /** Encoders stop and start again, or send more than their tiers declare. */
     TIERS,
     /** Channels get least priorities and reserved tiers, in regions and for a time, under budgets that often bind. */
-    CHANNELS
+    CHANNELS,
+    /** Uplinks shrink with no reading, and feeds lose packets, so that forwarders must infer what gets through. */
+    CONGESTION
 }
