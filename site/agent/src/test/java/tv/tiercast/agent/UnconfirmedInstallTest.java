@@ -37,7 +37,7 @@ class UnconfirmedInstallTest {
 
     @Test
     void norThatOfOneUnderTheSameCatalog() {
-        rig.player(2).ask(6);
+        rig.player(2).ask(5);
         rig.await("its delivery", 100, () -> rig.holdings.containsKey(2L));
         long unconfirmed = rig.holdings.get(2L).getNumber();
 
