@@ -69,7 +69,7 @@ class SlowSyncTest {
         // A lost refusal waits for the viewer's retry, however fast the disks are.
         SimulatedRun lossless = SimulatedRun.of(seed, "messages_lost: 0\n" + BUSY_SITES.formatted(node, syncMs));
         assertEachIsSettled(waits(lossless.history(), site -> true), twoSyncsMs, 50);
-        assertEachIsSettled(waits, twoSyncsMs, RETRY_PAUSE_MS + 50);
+        assertEachIsSettled(waits(run.history(), site -> true, true), twoSyncsMs, RETRY_PAUSE_MS + 50);
         assertThat(p99(waits.stream().filter(wait -> !wait.isOvertaken()).map(wait -> wait.ms(wait.sentUs))))
                 .isLessThan(twoSyncsMs + 50);
         assertThat(p99(waits.stream().map(wait -> wait.ms(wait.isOvertaken() ? wait.overtakenUs : wait.sentUs))))
@@ -95,7 +95,12 @@ class SlowSyncTest {
     }
 
     private static List<Wait> waits(History history, IntPredicate sites) {
-        record Asked(int site, long viewer, long id) {}
+        return waits(history, sites, false);
+    }
+
+    /** With {@code untilDelivered}, an admission whose answer the network loses is settled all the same. */
+    private static List<Wait> waits(History history, IntPredicate sites, boolean untilDelivered) {
+        record Asked(int site, long viewer, long key) {}
         Map<Asked, Wait> waits = new HashMap<>();
         Map<Integer, Long> fallbacks = new HashMap<>();
         for (String part : history.parts()) {
@@ -106,19 +111,32 @@ class SlowSyncTest {
                         .filter(SiteRecord::getEarly)
                         .mapToLong(SiteRecord::getVersion)
                         .reduce(event.getDelivery().getFallbackNumber(), Math::max);
+                event.getDelivery().getDecisionsList().stream()
+                        .filter(decision -> untilDelivered)
+                        .flatMap(decision -> decision.getRecord().getChangesList().stream())
+                        .forEach(change -> waits.computeIfPresent(
+                                new Asked(site, change.getViewer(), change.getRequestKey()),
+                                (asked, wait) -> wait.settled(event.getAtUs())));
                 if (event.hasRequest()
                         && sites.test(site)
                         && event.getAtUs() >= history.window().getStartUs()) {
                     waits.put(
                             new Asked(
-                                    site, event.getViewer(), event.getRequest().getId()),
+                                    site,
+                                    event.getViewer(),
+                                    event.getRequest().getMadeUnder()
+                                            ^ event.getRequest().getId()),
                             new Wait(event.getRequest().getDueUs(), event.getAtUs(), 0, History.NEVER_US));
                 } else if (fallback > fallbacks.getOrDefault(site, 0L)) {
                     fallbacks.put(site, fallback);
                     waits.replaceAll((asked, wait) -> asked.site == site ? wait.fellBack(event.getAtUs()) : wait);
                 } else if (event.hasAnswer() && event.getAnswer().getOutcome() != Answer.Outcome.PENDING) {
                     waits.computeIfPresent(
-                            new Asked(site, event.getViewer(), event.getAnswer().getId()),
+                            new Asked(
+                                    site,
+                                    event.getViewer(),
+                                    event.getAnswer().getMadeUnder()
+                                            ^ event.getAnswer().getId()),
                             (asked, wait) -> wait.settled(event.getAtUs()));
                 }
             });
