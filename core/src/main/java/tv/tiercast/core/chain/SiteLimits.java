@@ -152,8 +152,7 @@ final class SiteLimits {
             return null;
         }
         return obstacleTo(delivered) == FallbackObstacle.NO_OBSTACLE
-                ? new EarlyCut(
-                        delivered, budget, requireNonNull(world.settings()).catalog())
+                ? new EarlyCut(delivered, budget, requireNonNull(world.catalogOf(delivered.configVersion())))
                 : null;
     }
 
@@ -165,8 +164,8 @@ final class SiteLimits {
         if (now.slowDisk()) {
             return FallbackObstacle.SLOW_DISK;
         }
-        SiteTerms.Wanted settings = world.settings();
-        return settings != null && FallbackPlanner.knows(delivered, settings.catalog())
+        Lineup own = world.catalogOf(delivered.configVersion());
+        return own != null && FallbackPlanner.knows(delivered, own)
                 ? FallbackObstacle.NO_OBSTACLE
                 : FallbackObstacle.OTHER_CATALOG;
     }

@@ -1,7 +1,7 @@
 package tv.tiercast.controller.call;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +13,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.node.RefusedAgents;
+import tv.tiercast.controller.node.StoredSettings;
 import tv.tiercast.controller.operator.CallSender;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.FleetFigures;
@@ -27,7 +29,6 @@ import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ExpiryConcern;
-import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ports.PortsWrites;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.replication.Cluster;
@@ -70,17 +71,19 @@ public final class ClusterOperator implements Operator {
      * Encodes settings, and checks them as every controller will read them back, which need not be as they are in memory.
      * Throws {@link BadInputException} for settings that no controller could run on.
      *
-     * @param running needs no second check
+     * @param running its configuration needs no second check
      */
-    public static ByteString encode(Settings settings, @Nullable NetworkConfig running) {
-        ByteString bytes = settings.toByteString();
+    public static ByteString encode(Settings settings, @Nullable ClusterView running) {
+        StoredSettings known = running == null ? StoredSettings.NONE : running.stored();
+        ByteString bytes;
         Settings read;
         try {
-            read = Settings.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
+            bytes = known.encode(settings);
+            read = known.read(bytes).settings();
+        } catch (IOException e) {
             throw new BadInputException("the settings could not be read back: " + e.getMessage(), e);
         }
-        if (running == null || !read.getConfig().equals(running)) {
+        if (running == null || !read.getConfig().equals(running.settings().getConfig())) {
             Lineup.of(read.getConfig());
         }
         if (read.getTicketKeysCount() == 0 || read.getTicketKeysVersion() == 0) {
@@ -128,8 +131,10 @@ public final class ClusterOperator implements Operator {
             return CompletableFuture.failedFuture(
                     new OperationFailedException("the cluster is still being recovered; nothing was changed"));
         }
+        Running now = running;
         return cluster.updateSettings(
-                next.getRevision(), encode(next, settings().getConfig()));
+                next.getRevision(),
+                encode(next, now == null ? null : now.vitals.node().fleet()));
     }
 
     @Override

@@ -56,7 +56,7 @@ final class SyntheticLane implements ControllerLinks.Listener {
 
     /** It greets the controllers for each site, and so is sent the sites' keys and settings. */
     private final class Standby implements ControllerLinks.Listener {
-        final ControllerLinks links = new ControllerLinks(this);
+        final ControllerLinks links = new ControllerLinks(loop, this);
 
         @Override
         public void onNewLink(int controller) {
@@ -71,7 +71,7 @@ final class SyntheticLane implements ControllerLinks.Listener {
     private final SplittableRandom random;
     private final Map<Integer, SyntheticSite> sites = new TreeMap<>();
     private final List<SyntheticSite> inTurn;
-    private final ControllerLinks links = new ControllerLinks(this);
+    private final ControllerLinks links;
     private final List<ControllerLinks> standing = new ArrayList<>();
     private Tally tally = new Tally(Long.MAX_VALUE);
     private long nextBeatNanos;
@@ -81,6 +81,7 @@ final class SyntheticLane implements ControllerLinks.Listener {
     SyntheticLane(Platform platform, Loop loop, Map<Long, Lineup> catalogs, Population population, int[] ids) {
         this.platform = platform;
         this.loop = loop;
+        this.links = new ControllerLinks(loop, this);
         this.originMs = loop.nowMs() - CLOCK_START_MS;
         this.catalogs = catalogs;
         this.random = population.random("synthetic-lane", ids[0]);
