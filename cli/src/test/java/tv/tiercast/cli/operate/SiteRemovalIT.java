@@ -21,7 +21,8 @@ class SiteRemovalIT {
             try (ViewerCrowd crowd = new ViewerCrowd(cluster);
                     OperatorClient client = new OperatorClient(cluster.profile())) {
                 NetworkConfig network = client.call(Endpoints.CONFIG, ConfigRequest.getDefaultInstance());
-                for (int site = 0; site < network.getSitesCount(); site++) {
+                int last = network.getSitesCount() - 1;
+                for (int site = 0; site <= last; site++) {
                     ConfigChange removal = ConfigChange.newBuilder()
                             .setConfig(network.toBuilder().removeSites(site))
                             .build();
@@ -30,6 +31,11 @@ class SiteRemovalIT {
                                     .getTicket()),
                             "tv",
                             1);
+                    if (site == last) {
+                        // The controllers then never hear that the join was delivered.
+                        cluster.killBothAgents();
+                        cluster.awaitStatus(status -> status.getTotals().getSitesConnected() == 0);
+                    }
 
                     assertThatThrownBy(() -> client.call(Endpoints.CONFIG_APPLY, removal))
                             .hasMessageContaining("still have viewers, or may have: " + site);
