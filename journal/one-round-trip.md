@@ -40,6 +40,8 @@ We looked for the same trick for lowering, and found none on paper: starting suc
 - The lab's checker knew only the log that came with a grant, so a living owner's roll-forward looked like an opening that raises. The simulation now shows it the steps up to the opening's `source`. That first missed restores (`restore` 8100032, 8100073, 8100123).
 - `source` first counted a fallback's number, which a stored record can share (`default` 8100129). It is now a version of the chain.
 - The fuzzer's judge took an opening for a cut only if it lowered the log's base, which may now lack an admission (`default` 810610). It may also be a cut of the log's end.
+- A second reader, a model, found that the checker's doubt ended only at a record, so it allowed a late raise at a plain takeover that followed an opening. It now ends at the opening, unless the table may have been refilled.
+- The same reader suspected that a rolled-forward join can displace a viewer from a full driven switch. It cannot while the forwarder has its disk, since the switch keeps what it had. After a lost disk it can, which is a known issue: the opening's install does not say who is in doubt.
 
 ## What it gained
 

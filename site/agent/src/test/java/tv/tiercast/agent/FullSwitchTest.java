@@ -25,6 +25,7 @@ import tv.tiercast.forwarder.plane.SwitchDriver;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
 
 /** A driven switch has no room for all that viewers ask for. At first it has room for two groups, and carries two. */
 class FullSwitchTest {
@@ -131,6 +132,34 @@ class FullSwitchTest {
         assertThat(ofAgent ? third.settled.getReason() : third.assignment.getReason())
                 .isEqualTo(Reason.SITE_FULL);
         assertSwitchHasWhatWasTold(List.of(first, second, third));
+    }
+
+    /** Its channel's address comes before theirs. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoredJoinThatNeverFittedDisplacesNobodyAfterARestart(boolean emptyDisk) {
+        rig.player(3).ask(4);
+        rig.await("the first refusal", 1_000, () -> refusedOrders > 0);
+        rig.agent.kill();
+        rig.forwarder.kill();
+        if (emptyDisk) {
+            rig.forwarder.disk().erase();
+        }
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(15_000);
+
+        long watching = Stream.of(first, second)
+                .filter(watcher -> watcher.assignment.getKbps() > 0)
+                .count();
+        assertThat(groupsOf(entries)).isEqualTo(2);
+        if (emptyDisk) {
+            OpenBug.breaks(
+                    "Without its disk, a forwarder cannot tell a stored join from the viewers that its switch had.",
+                    () -> assertThat(watching).isEqualTo(2));
+        } else {
+            assertThat(watching).isEqualTo(2);
+        }
     }
 
     @Test

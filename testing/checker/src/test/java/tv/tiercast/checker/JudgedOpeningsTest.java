@@ -178,6 +178,31 @@ class JudgedOpeningsTest {
         assertThat(opens(story.grants(), 4_500, 4_500).broken()).contains("durable");
     }
 
+    @ParameterizedTest
+    @CsvSource({"empty, false", "empty, true", "kept, false"})
+    void norADeliveredCut(String disk, boolean heard) {
+        Story story = chainOfTwo().linkReads(5_000).budget(5_000);
+        story = heard ? story.delivers(holds(4, 2, 400, BUDGET)) : story.deliversUntold(holds(4, 2, 400, BUDGET));
+        story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1).restartsForwarder(disk);
+        story.grants().linkReads(10_000).budget(10_000);
+        assertThat(opens(story, 4_500, 4_500).broken()).contains("fresh");
+    }
+
+    /** The forwarder has run all along since the first opening, so the second may roll nothing forward. */
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void noRaiseComesLateAtAPlainTakeover(boolean restartedEarlier) {
+        Story story =
+                Story.ofChain().at(1).measures(4, 50_000).joins(1, 1, 4_500).joins(4, 2, 1_500);
+        if (restartedEarlier) {
+            opens(story.grants().restartsForwarder("kept").returnsWithItsTable(), 4_500, 1_500);
+        }
+        story.waitsUntil(10).fallsSilent(4);
+        story.commits(holds(4, 2, 4_500, RECOVERY));
+        story.grants().fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 8);
+        assertThat(opens(story.at(20), 4_500, 4_500).broken()).contains("fresh");
+    }
+
     @Test
     void itEndsNoWaitForARaise() {
         for (int untilS : new int[] {12, 20}) {

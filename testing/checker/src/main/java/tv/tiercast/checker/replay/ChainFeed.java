@@ -19,6 +19,8 @@ final class ChainFeed {
     private final ReplayedSite site;
     private final CommitFeed commits;
 
+    private boolean opened;
+
     ChainFeed(ReplayedSite site, CommitFeed commits) {
         this.site = site;
         this.commits = commits;
@@ -40,6 +42,14 @@ final class ChainFeed {
         }
     }
 
+    /** Call once the rules have judged the step, since an opening is judged by the doubt that it ends. */
+    void afterStep(long atUs) {
+        if (opened) {
+            site.onOpened(atUs);
+        }
+        opened = false;
+    }
+
     private boolean follows(SiteRecord record) {
         return !DeliveryStep.isPadding(record) && record.getParent() == commits.version() && !commits.isHidden();
     }
@@ -53,6 +63,7 @@ final class ChainFeed {
         List<Decision> log =
                 site.isDoubted() ? site.log().grantedWith(snapshot.getOwner().getEpoch()) : List.of();
         boolean opens = !site.isInGap() || Openings.isOneAfter(snapshot, commits.version());
+        opened = opens;
         if (opens) {
             site.outages().onNewOwner(commits.acceptedUs());
             site.outages().onOpenedBy(snapshot.getOwner().getClockId(), commits.acceptedUs());

@@ -64,7 +64,7 @@ final class DeliveryFeed {
         boolean older = table.isAheadOf(delivery);
         if (older && (delivery.getWhole() || refilling == null)) {
             afterGap = true;
-            site.beginGap();
+            site.onOlderTable();
             rules.forEach(rule -> rule.onOlderTable(delivery, atUs));
         }
         if (!afterGap) {
@@ -131,6 +131,7 @@ final class DeliveryFeed {
         afterGap = false;
         rules.forEach(rule -> rule.onStep(step));
         commits.afterStep(delivery);
+        chain.afterStep(atUs);
     }
 
     /** What the forwarder really delivers to a viewer, even from an older table. */

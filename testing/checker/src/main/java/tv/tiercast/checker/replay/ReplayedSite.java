@@ -55,6 +55,7 @@ public final class ReplayedSite {
     private long gapSinceUs = Long.MIN_VALUE / 2;
     private boolean inGap = true;
     private boolean doubted = true;
+    private boolean mayBeRefilled;
     private long seenUntilUs = Long.MIN_VALUE / 2;
     private long readingKbps = Long.MAX_VALUE;
     private long readingSinceUs;
@@ -318,13 +319,29 @@ public final class ReplayedSite {
         return lostFallback(atUs) && !outages().served(madeUs, madeUs + roundTripUs() / 2 + Outages.TRANSIT_US);
     }
 
-    /** Whether the forwarder has been away since the chain's last record. Its table may then lack some that the log has. */
+    /** Whether the forwarder has been away since an owner last vouched for it. Its table may then lack some that the log has. */
     public boolean isDoubted() {
         return doubted;
     }
 
     void endDoubt() {
         doubted = false;
+        mayBeRefilled = false;
+    }
+
+    /** An opening ends the doubt, unless the table was refilled. That stays marked until the next record. */
+    void onOpened(long atUs) {
+        mayBeRefilled |= outages()
+                .any(
+                        gapSinceUs - SLACK_US,
+                        atUs,
+                        span -> span.hits(Fault.Target.FORWARDER) && (span.spoiledDisk() || span.fullDisk()));
+        doubted &= mayBeRefilled;
+    }
+
+    void onOlderTable() {
+        beginGap();
+        mayBeRefilled = true;
     }
 
     void beginGap() {
