@@ -53,6 +53,7 @@ Read these first. They shaped the product most.
 - [planner-speed](planner-speed.md): A cut was made cheaper without changing its decisions.
 - [cheaper-admissions](cheaper-admissions.md): An index of claims makes a request under a binding budget a third cheaper.
 - [uplink-damping](uplink-damping.md): A site's hold grows when its uplink flaps.
+- [room-for-a-surfer](room-for-a-surfer.md): The room of a viewer who steps through channels is kept for its next visit, within the promised wait.
 - [score-model](score-model.md): The score's formula was checked against ratings, and kept.
 - [what-the-site-holds](what-the-site-holds.md): When the ledger and the site disagree, the controllers plan from what the site holds.
 - [the-whole-table](the-whole-table.md): A mend starts from the site's whole table, and how far that table is trusted.
@@ -122,8 +123,10 @@ Read these first. They shaped the product most.
 - [full-forwarder-disk](full-forwarder-disk.md): A forwarder with a full disk goes on from memory.
 - [full-switch](full-switch.md): A cut always gets through a driven switch.
 - [measured-upstream-loss](measured-upstream-loss.md): The forwarder counts each group's loss, in place of a vote among viewers.
+- [inferring-a-reading](inferring-a-reading.md): Loss that several channels share becomes a link reading, on trial.
 - [flow-notes](flow-notes.md): What a bridge remembers for the next forwarder, and for `--rejoin`.
-- [leave-time](leave-time.md): A left group costs its rate for a configured time, in place of three learners.
+- [leave-time](leave-time.md): How long a left group costs its rate, and how a challenge proves fast leave.
+- [one-igmp-host](one-igmp-host.md): The forwarder speaks IGMP for drivers too, with the code that serves the bridge.
 - [bytes-on-the-wire](bytes-on-the-wire.md): A packet's overhead is counted as it is on the wire.
 - [new-ports](new-ports.md): A bridge's port is guarded from its first packet.
 - [snmp-rows](snmp-rows.md): When an SNMP row that says "down" is believed.
@@ -220,6 +223,7 @@ Read these first. They shaped the product most.
 - [baselines](baselines.md): Every doubt in the comparison goes to the baseline.
 - [library-contracts](library-contracts.md): What reading the code against its libraries and formats found.
 - [quick-ci](quick-ci.md): Every test class runs on cores and in a network of its own.
+- [one-round-trip](one-round-trip.md): A request is admitted after one commit, and an opening rolls stored steps forward.
 - [asking-the-viewers](asking-the-viewers.md): Admissions wait until a quorum knows of their delivery, and viewers say which moves they have heard.
 - [limits](limits.md): Cases that no design can mend have tests of what does hold.
 - [checking-the-chain](checking-the-chain.md): Each rule of the checker got a successor for sites that plan.
@@ -228,6 +232,7 @@ Read these first. They shaped the product most.
 - [judging-the-checks](judging-the-checks.md): A second reader's verdict on each check that could not fail, or had been changed.
 - [the-labs-cost](the-labs-cost.md): What the lab's viewers cost, and when a run is no measurement.
 - [a-link-for-each-site](a-link-for-each-site.md): How the lab gives the controllers a real fleet's 6,000 links without a thread for each.
+- [judging-where-the-history-lies](judging-where-the-history-lies.md): Site hosts judge their own parts, and the costly rules look only at what a record can change.
 
 ## Bugs
 

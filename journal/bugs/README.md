@@ -99,6 +99,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [data-folders-are-world-readable](data-folders-are-world-readable.md): Any local user could read the master ticket key.
 - [dead-forwarder-darkens-its-sites](dead-forwarder-darkens-its-sites.md): A dead forwarder darkens its sites.
 - [dead-lowest-tier-keeps-its-viewers](dead-lowest-tier-keeps-its-viewers.md): Viewers stayed on a dead or disabled lowest tier, and were put on one.
+- [dead-tier-is-blamed-on-the-configuration](dead-tier-is-blamed-on-the-configuration.md): `why` said that the configuration had changed when an encoder stopped.
 - [dead-tier-passes-its-viewers-over](dead-tier-passes-its-viewers-over.md): A dead tier's viewers were lowered though a higher tier fitted.
 - [dearer-ladder-drops-a-divided-line](dearer-ladder-drops-a-divided-line.md): A slightly dearer ladder dropped every screen of a divided line.
 - [delivered-request-is-refused-after-an-old-disk](delivered-request-is-refused-after-an-old-disk.md): A request that had been delivered was refused after an old disk.
@@ -109,6 +110,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [disk-of-earlier-restore](disk-of-earlier-restore.md): A disk from an earlier restore of the same backup replaced the cluster's settings.
 - [distant-phone-is-lowered](distant-phone-is-lowered.md): A distant phone was put on the lowest tier.
 - [ditto-marks-as-names](ditto-marks-as-names.md): A ditto mark became a channel, or left a site out of its region.
+- [download-lowers-the-tv](download-lowers-the-tv.md): What a line dropped of a download counted as its box's loss.
 - [draining-site-shows-nowhere](draining-site-shows-nowhere.md): A removed site that still served viewers showed nowhere.
 - [dual-stack-standby-loses-viewer](dual-stack-standby-loses-viewer.md): A standby wrote to an IPv4 viewer from its IPv6 socket.
 - [earlier-mend-disarms-number-skip](earlier-mend-disarms-number-skip.md): An earlier mend kept an owner from skipping a lost fallback's numbers.
@@ -143,6 +145,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [first-move-after-a-restart-is-abrupt](first-move-after-a-restart-is-abrupt.md): The first move after a forwarder's restart does not wait for a key frame.
 - [first-slate-has-other-codecs](first-slate-has-other-codecs.md): A refused box stayed on the slate after its admission.
 - [first-swap-guesses-the-skew](first-swap-guesses-the-skew.md): A site's first swap misses a tier that comes very early.
+- [flapping-alarm-hides-its-cut](flapping-alarm-hides-its-cut.md): A flapping alarm pushed a cut out of its own story.
 - [flapping-cut-off-site-alerts-nobody](flapping-cut-off-site-alerts-nobody.md): A cut-off site whose reading flapped alerted nobody.
 - [flaps-pass-for-fast-leave](flaps-pass-for-fast-leave.md): Flaps of the uplink made a slow switch pass for fast leave.
 - [fleet-test-counts-a-broken-machines-retries](fleet-test-counts-a-broken-machines-retries.md): The fleet's test counted a broken machine's own retries.
@@ -193,8 +196,10 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [interrupted-renewal-wedges-keys](interrupted-renewal-wedges-keys.md): An interrupted renewal left a folder that no command could mend.
 - [invented-addresses-at-a-bridge](invented-addresses-at-a-bridge.md): Invented addresses at a site that steers video.
 - [invented-marks-revoke-restored-tokens](invented-marks-revoke-restored-tokens.md): One site could have a restored cluster revoke its tokens.
+- [java-update-stops-restarts](java-update-stops-restarts.md): After an update of Java, `up` could restart no node.
 - [jitter-never-raises](jitter-never-raises.md): Readings that wobbled kept a recovered site low, and later rises put off earlier ones.
 - [join-after-a-pause-ignores-report](join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
+- [join-beside-a-join-overfills-a-line](join-beside-a-join-overfills-a-line.md): A join beside a mate's join overfilled their line.
 - [join-beside-a-raise-overfills-a-line](join-beside-a-raise-overfills-a-line.md): A join and a neighbour's raise together overfilled their line.
 - [join-commits-an-invalid-network](join-commits-an-invalid-network.md): A join commits a network that no operator could apply.
 - [join-rides-a-raise-that-is-not-made](join-rides-a-raise-that-is-not-made.md): A join rode a mate's raise that was never made.
@@ -217,6 +222,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [late-report-at-a-proxy-lowers-its-player](late-report-at-a-proxy-lowers-its-player.md): A report that had waited at a proxy lowered its player.
 - [late-reporter-never-lowered](late-reporter-never-lowered.md): A viewer whose reports were 1.2 s late stopped being measured.
 - [late-site-removes-a-watched-channel](late-site-removes-a-watched-channel.md): A late site's hand-back removes a confirmed, watched channel.
+- [late-unnumbered-call-undoes-a-cut](late-unnumbered-call-undoes-a-cut.md): A late budget call without a sequence undid a confirmed cut.
 - [late-web-call-undoes-a-newer-one](late-web-call-undoes-a-newer-one.md): A web call that TCP delivers late undoes a newer request.
 - [late-web-report-raises](late-web-report-raises.md): An undated web report raised a viewer, however late it came.
 - [later-restore-revokes-kept-token](later-restore-revokes-kept-token.md): A token that one restore kept was revoked by the next.
@@ -308,6 +314,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [one-homes-overflow-lowers-another](one-homes-overflow-lowers-another.md): One home's overflow lowered a silent screen of another home.
 - [one-list-numbers-channels-two-ways](one-list-numbers-channels-two-ways.md): Boxes got the wrong programme, as one list was numbered in two ways.
 - [one-lossy-second-ties-two-homes](one-lossy-second-ties-two-homes.md): One lossy second tied two homes together for good.
+- [driver-was-half-an-igmp-host](driver-was-half-an-igmp-host.md): With Open vSwitch, one lost leave overfilled a cut uplink unseen, and VLANs went dark.
 - [one-lost-leave-keeps-a-group](one-lost-leave-keeps-a-group.md): One lost leave kept a cut group on the uplink for over 6 s.
 - [one-lost-report-behind-a-slow-path](one-lost-report-behind-a-slow-path.md): Behind a slow path, one lost report got a viewer lowered.
 - [one-upgraded-controller-stops-the-others](one-upgraded-controller-stops-the-others.md): One upgraded controller stopped the other two.
@@ -350,10 +357,12 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [planned-share-of-an-old-uplink](planned-share-of-an-old-uplink.md): Planned work at 100% parked viewers once the uplink had been enlarged.
 - [planner-not-fixed](planner-not-fixed.md): Known faults of the planner that were weighed and left.
 - [ports-ignore-a-streams-real-rate](ports-ignore-a-streams-real-rate.md): A stream above its rate counted at the declared rate on lines and ports.
+- [preview-starts-from-todays-cut](preview-starts-from-todays-cut.md): A preview said that a planned cut harms nobody.
 - [previews-ignore-reserves](previews-ignore-reserves.md): A preview that moved nobody ignored reserves.
 - [priority-change-ends-loss-hold](priority-change-ends-loss-hold.md): A change of priority ended the hold-down for loss.
 - [priority-flood-empties-audit](priority-flood-empties-audit.md): One token could push all other priority changes out of the audit trail.
 - [proxy-keeps-aborted-waits](proxy-keeps-aborted-waits.md): The proxy kept a wait open that its player had given up.
+- [put-off-raise-loses-its-claim](put-off-raise-loses-its-claim.md): A screen whose raise was put off lost its claim.
 - [python-example-dies-offline](python-example-dies-offline.md): The Python example died when its box had no address.
 - [python-example-looks-up-too-late](python-example-looks-up-too-late.md): The Python example looked a silent agent up only every 20 s.
 - [python-example-misses-takeover-on-ipv6](python-example-misses-takeover-on-ipv6.md): Over IPv6, the Python example does not follow a takeover.
@@ -393,6 +402,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [relay-forgets-a-streams-ticket](relay-forgets-a-streams-ticket.md): The relay forgot a stream's ticket once a newer one had been shown.
 - [relay-goes-round-the-witness](relay-goes-round-the-witness.md): The lab lost sight of its box.
 - [relay-queries-without-a-sender](relay-queries-without-a-sender.md): A snooping switch learnt no router port from the relay's queries.
+- [relay-refuses-legal-http](relay-refuses-legal-http.md): The relay refused legal HTTP, and said 200 to any HEAD.
 - [relay-slews-its-clock-too-far](relay-slews-its-clock-too-far.md): A relayed stream's clock left MPEG-TS's tolerance.
 - [relayed-screens-count-once](relayed-screens-count-once.md): Boxes and phones on one channel counted once, and overfilled their line.
 - [remade-token-inherits-sequence](remade-token-inherits-sequence.md): A token that was made again inherited its name's sequence.
@@ -503,6 +513,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [sampled-preview-parks-viewer](sampled-preview-parks-viewer.md): `config apply` parked viewers at sites that its preview had not looked at.
 - [saved-reading-is-replaced-by-an-older](saved-reading-is-replaced-by-an-older.md): Orderly restarts replaced a saved reading by an older one.
 - [saved-rules-darken-newer-ports](saved-rules-darken-newer-ports.md): Loading a saved ruleset darkened every port that was added since.
+- [scrambled-channel-counts-as-watched](scrambled-channel-counts-as-watched.md): A box on the slate of a scrambled channel was at its goal.
 - [screens-past-32-escape-their-line](screens-past-32-escape-their-line.md): Screens past the 32nd escaped their line.
 - [seal-doubles-a-commit](seal-doubles-a-commit.md): A commit took an extra sync wherever a log file ended.
 - [second-relay-cannot-find-the-agent](second-relay-cannot-find-the-agent.md): After an agent's takeover, the next relay never found the site.
@@ -573,12 +584,15 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [starved-controllers](starved-controllers.md): Starved controllers are slow, and agents made that worse.
 - [step-to-an-unplayable-tier](step-to-an-unplayable-tier.md): A viewer with sparse reports stayed below a tier that it cannot play.
 - [stop-after-restore-misses-a-machine](stop-after-restore-misses-a-machine.md): `enrolment stop` after a restore misses a machine.
+- [stop-leaves-unadopted-nodes](stop-leaves-unadopted-nodes.md): A stop soon after a restart left the nodes running.
 - [stopped-directory-raises-no-alarm](stopped-directory-raises-no-alarm.md): A stopped directory raised no alarm.
 - [stopped-viewer-watches-from-old-notes](stopped-viewer-watches-from-old-notes.md): A stopped viewer watched on from a relay's old notes.
 - [stopped-viewers-join-is-refused-afterwards](stopped-viewers-join-is-refused-afterwards.md): A new agent refused a join that a stopped viewer had been admitted by.
 - [stranded-viewer-expires](stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
 - [stray-marks-between-a-rows-numbers](stray-marks-between-a-rows-numbers.md): Stray quotation marks between a row's numbers still swallowed it.
 - [stream-repeats-an-alarm](stream-repeats-an-alarm.md): The stream can repeat or miss an alarm when another copy takes over.
+- [strict-hls-players-fail](strict-hls-players-fail.md): Strict HLS players did not start, or stalled.
+- [subscriber-tables-differ](subscriber-tables-differ.md): The tables of tickets and of ports read one export differently.
 - [successor-carries-out-stored-records](successor-carries-out-stored-records.md): A join that was never delivered parked a viewer.
 - [superseded-cut-falls-back](superseded-cut-falls-back.md): A site fell back for a cut that was answered `superseded`.
 - [surfing-reversals](surfing-reversals.md): Surfing in a deep shortage reversed viewers too often.
@@ -625,6 +639,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [unnumbered-withdrawal-misses-a-cut](unnumbered-withdrawal-misses-a-cut.md): A withdrawal without a sequence does not stop a cut that is on its way.
 - [unplanned-requests-are-never-refused](unplanned-requests-are-never-refused.md): A request that waited seconds to be planned was not refused.
 - [unplayable-for-max-groups](unplayable-for-max-groups.md): A playable channel was refused as `UNPLAYABLE`.
+- [unread-cut-is-not-fitted](unread-cut-is-not-fitted.md): An uplink that shrank with no reading damaged every picture, unseen.
 - [unreported-join-takes-a-mates-room](unreported-join-takes-a-mates-room.md): A join without a report took a critical mate's room.
 - [unreported-site-is-answered-as-empty](unreported-site-is-answered-as-empty.md): `why` and `whatif` answer for an unreported site as if it were empty.
 - [unsaved-cut-is-delivered](unsaved-cut-is-delivered.md): An early cut that could not be saved was delivered, and nobody was told.

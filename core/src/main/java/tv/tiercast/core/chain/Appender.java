@@ -128,6 +128,7 @@ final class Appender {
 
     /** Takes the step of the {@link #nextVersion}, which voids all that follow its parent. */
     void add(ChainStep step) {
+        Invariants.require(Steps.versionOf(step) == nextVersion(), "each step takes the next version");
         long parent = step.getRecord().getParent();
         while (!unstored.isEmpty() && Steps.versionOf(unstored.get(unstored.size() - 1)) > parent) {
             unstored.remove(unstored.size() - 1);
@@ -148,16 +149,6 @@ final class Appender {
     void onDelivered(long version) {
         deliveredVersion = version;
         reportMs = Math.min(reportMs, world.nowMs() + Math.max(REPORT_MS, unanswered.isEmpty() ? 0 : lastTookMs));
-    }
-
-    /** Viewers are admitted only once the controllers know of what has been delivered. */
-    void onAnswersWaiting() {
-        reportMs = Math.min(reportMs, Math.max(world.nowMs(), gathersUntilMs()));
-    }
-
-    /** The newest version that the controllers are known to have as delivered. */
-    long baseVersion() {
-        return baseVersion;
     }
 
     /** Call it for each install, as soon as that is confirmed. None is dated before a late one that it follows. */

@@ -179,7 +179,7 @@ public final class Lineup {
         return hasInventedAddresses;
     }
 
-    SiteTiers tiers() {
+    public SiteTiers tiers() {
         return tiers;
     }
 

@@ -25,7 +25,7 @@ import tv.tiercast.client.receive.PacedPlayer;
 import tv.tiercast.client.receive.Slate;
 import tv.tiercast.client.receive.TierCache;
 import tv.tiercast.client.receive.TsProgram;
-import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
@@ -108,7 +108,7 @@ final class RelayRig {
 
     private final Map<Integer, BoxAddress> addresses = new HashMap<>();
     private final List<BiConsumer<String, List<IgmpRecord>>> hearers = new ArrayList<>();
-    private final List<MulticastSwitch.Tap> taps = new ArrayList<>();
+    private final List<Uplink.Tap> taps = new ArrayList<>();
     private final List<List<RelaySign>> unreadSigns = new ArrayList<>();
     private final List<WatchedSink> sinks = new ArrayList<>();
 
@@ -271,7 +271,7 @@ final class RelayRig {
         }
 
         @Override
-        public void tapUplink(MulticastSwitch.Tap tap) {
+        public void tapUplink(Uplink.Tap tap) {
             taps.add(tap);
         }
 

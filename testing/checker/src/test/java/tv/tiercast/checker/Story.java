@@ -270,6 +270,11 @@ final class Story {
         return shows(delivery().setWhole(true).setVersion(0)).grants().reopens(moved);
     }
 
+    /** The forwarder is back with all that it had delivered. Call it after {@link #voids} or {@link #grants}. */
+    Story returnsWithItsTable() {
+        return shows(delivery().setWhole(true).setVersion(parent).addAllHoldings(table.values()));
+    }
+
     /** The owner cuts without waiting for the controllers. */
     Story cutsEarly(long kbps, Holding.Builder... holdings) {
         return budget(kbps)
@@ -477,6 +482,11 @@ final class Story {
 
     /** Lets a second pass, and judges it all. */
     Verdict verdict() {
+        return Checker.check(History.open(record()));
+    }
+
+    /** Lets a second pass, and writes it all down. */
+    HistoryStore record() {
         nowUs += 1_000_000;
         shows(delivery());
         site(SiteEvent.newBuilder()
@@ -491,7 +501,7 @@ final class Story {
             run.stream().sorted(Comparator.comparingLong(RunEvent::getAtUs)).forEach(runFile::write);
             site.forEach(part::write);
         }
-        return Checker.check(History.open(store));
+        return store;
     }
 
     /** The promise of each violation. */

@@ -8,6 +8,7 @@ import java.util.Optional;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.core.fit.ViewerFit;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
@@ -191,6 +192,9 @@ record PlaceExplanation(
                                 : "")
                         + (overdue ? ", which its poller has stopped renewing, so the link may be well by now" : "");
             }
+        }
+        if (MonitorReadings.isInferred(budget)) {
+            return ", which is what got through when its uplink lost packets";
         }
         return budget.hasLinkKbps() && budget.getLinkKbps() == ledger.budgetKbps() ? ", set by its link monitor" : "";
     }

@@ -138,7 +138,9 @@ final class SiteRecords {
             steward.reportDelivery();
             reports.sendTo(
                     from,
-                    reports.header().setLinkStates(inputs.linkStates(message)).build());
+                    reports.header()
+                            .setLinkStates(inputs.linkStates(message, nowMs))
+                            .build());
         }
         if (steward.knownRevision() > revision) {
             site.figures.timeCut();
@@ -147,7 +149,7 @@ final class SiteRecords {
     }
 
     private void take(SiteReceipt receipt, ControllerLink from, long nowMs) {
-        courier.onReceipt(from, nowMs);
+        courier.onReceipt(nowMs);
         if (receipt.getBroken() == BrokenRule.UNFIT_STEP || receipt.getBroken() == BrokenRule.HISTORY_LOST) {
             site.lane
                     .log()
@@ -360,7 +362,6 @@ final class SiteRecords {
         summaryDue |= cuts.noticeDelivery(nowMs);
         Ledger tellable = steward.tellable();
         movesUntold |= tellable != null && told.follow(tellable, steward.isDoubted(), nowMs);
-        site.audience.admitThrough(steward.admittedVersion(), nowMs);
         if (movesUntold && actsForOwner()) {
             movesUntold = false;
             site.audience.tellLastMoves(nowMs);

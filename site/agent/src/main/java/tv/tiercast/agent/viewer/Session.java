@@ -9,6 +9,7 @@ import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.Reasons;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -275,11 +276,6 @@ public final class Session extends SessionRow {
                 kbps(), ladder == null ? List.of() : ladder.config().getTiersList(), nowMs - raisedMs);
     }
 
-    /** Whether its join is delivered but may yet be withdrawn. It has no group to lose, so it hears of its place with the answer. */
-    boolean awaitsAdmission() {
-        return requests.underWay != null && requests.underWay.joins && isMember();
-    }
-
     Assignment assignment() {
         return Assignment.newBuilder()
                 .setNumber(number())
@@ -287,7 +283,7 @@ public final class Session extends SessionRow {
                 .setKbps(kbps())
                 .setAddress(address)
                 .setSource(source)
-                .setReason(reason == Reason.SHARED_PORT ? Reason.OWN_LINK : reason)
+                .setReason(Reasons.toldToViewer(reason))
                 .setPriority(Priorities.ofRank(rank()))
                 .build();
     }

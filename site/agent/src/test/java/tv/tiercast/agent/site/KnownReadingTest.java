@@ -3,6 +3,7 @@ package tv.tiercast.agent.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.Budget;
@@ -36,6 +37,21 @@ class KnownReadingTest {
         assertThat(read.getHigherReadingsList())
                 .extracting(MonitorReading::getMonitor)
                 .containsExactly("near", "third");
+    }
+
+    /** The report would take a congested link for a sound one of which TV gets a sliver. */
+    @Test
+    void anInferredReadingIsNoShareOfTheWholeLink() {
+        KnownReading known = new KnownReading();
+        known.take(LinkCapacity.newBuilder()
+                .setKbps(300)
+                .setUplinkKbps(10_000)
+                .setMonitor(MonitorReadings.INFERRED)
+                .build());
+        Budget before =
+                Budget.newBuilder().setLinkKbps(9_400).setLinkShare(0.94).build();
+
+        assertThat(known.into(before, known.measuredKbps()).hasLinkShare()).isFalse();
     }
 
     @Test

@@ -28,6 +28,8 @@ final class LineSocket implements AutoCloseable {
     private static final int IP_MULTICAST_TTL = 33;
     private static final int IP_MULTICAST_LOOP = 34;
     private static final int UDP_SEGMENT = 103;
+    private static final long SIOCOUTQ = 0x5411;
+
     private static final int EPERM = 1;
     private static final int EIO = 5;
     private static final int EAGAIN = 11;
@@ -42,7 +44,7 @@ final class LineSocket implements AutoCloseable {
     /** Enough for a home's router. */
     private static final int HOPS = 8;
 
-    private static final int IP_AND_UDP_BYTES = 28;
+    static final int IP_AND_UDP_BYTES = 28;
     /** What waits in the port's queue is charged to the socket, and a large key frame must fit. The kernel caps it at wmem_max. */
     private static final int QUEUED_BYTES = 2 << 20;
 
@@ -51,6 +53,7 @@ final class LineSocket implements AutoCloseable {
     final int roomBytes;
 
     final int ownAddress;
+    final int ownPort;
 
     private boolean segments = true;
     private int segmentBytes;
@@ -79,6 +82,7 @@ final class LineSocket implements AutoCloseable {
             throw new OperationFailedException(KernelSocket.describe(e.getErrorCode()), e);
         }
         ownAddress = own.order(ByteOrder.BIG_ENDIAN).getInt(4);
+        ownPort = Short.toUnsignedInt(own.getShort(2));
         if (ownAddress == 0) {
             socket.close();
             throw new OperationFailedException("it has no IPv4 address");
@@ -115,6 +119,13 @@ final class LineSocket implements AutoCloseable {
             at += size;
         }
         return taken;
+    }
+
+    /** What waits in the port's queue, with the kernel's overhead. */
+    int queuedBytes() {
+        ByteBuffer bytes = struct(4);
+        socket.control(SIOCOUTQ, bytes);
+        return bytes.getInt(0);
     }
 
     @Override

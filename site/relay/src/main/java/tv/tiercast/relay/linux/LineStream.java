@@ -23,7 +23,7 @@ final class LineStream implements StreamSink {
     private final Supplier<LineSocket> sockets;
     private final DatagramPacker packer;
     private final IntSupplier lineKbps;
-    private final IntSupplier queueLossPpm;
+    private final StreamDrops drops;
     private final ByteBuffer scratch;
     private final long scratchAt;
     private @Nullable LineSocket socket;
@@ -40,12 +40,12 @@ final class LineStream implements StreamSink {
             Supplier<LineSocket> sockets,
             DatagramPacker packer,
             IntSupplier lineKbps,
-            IntSupplier queueLossPpm,
+            StreamDrops drops,
             ByteBuffer scratch) {
         this.sockets = sockets;
         this.packer = packer;
         this.lineKbps = lineKbps;
-        this.queueLossPpm = queueLossPpm;
+        this.drops = drops;
         this.scratch = scratch;
         this.scratchAt = Pointer.nativeValue(Native.getDirectBufferPointer(scratch));
     }
@@ -60,7 +60,9 @@ final class LineStream implements StreamSink {
             }
             if (socket != null) {
                 int bytes = packer.pack(packets, length, scratch);
-                takenBytes += socket.send(scratchAt, bytes, packer.fullBytes());
+                int taken = socket.send(scratchAt, bytes, packer.fullBytes());
+                drops.onTaken(taken);
+                takenBytes += taken;
                 offeredBytes += bytes;
                 failure = bytes > 0 ? null : failure;
             }
@@ -76,7 +78,8 @@ final class LineStream implements StreamSink {
     @Override
     public Measurement measure() {
         long nowMs = nowMs();
-        long lostBytes = Math.max(offeredBytes - takenBytes, offeredBytes * queueLossPpm.getAsInt() / 1_000_000);
+        long lostBytes = Math.min(
+                offeredBytes, offeredBytes - takenBytes + (socket == null ? 0 : drops.takeBytes(socket, nowMs)));
         Measurement seen = new Measurement(
                 lineKbps.getAsInt() == 0 ? Measurement.UNKNOWN : lineKbps.getAsInt(),
                 offeredBytes == 0 || interrupted
@@ -98,6 +101,7 @@ final class LineStream implements StreamSink {
 
     @Override
     public void close() {
+        drops.close();
         if (socket != null) {
             socket.close();
             socket = null;

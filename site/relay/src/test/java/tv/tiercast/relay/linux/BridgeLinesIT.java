@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,7 +22,7 @@ import tv.tiercast.forwarder.linux.KernelSocket;
 import tv.tiercast.forwarder.linux.PacketFilter;
 import tv.tiercast.forwarder.linux.PacketRing;
 import tv.tiercast.forwarder.linux.PacketSocket;
-import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.protocol.ts.TsDatagrams;
 import tv.tiercast.protocol.ts.TsPackets;
@@ -40,6 +41,7 @@ class BridgeLinesIT {
                 "aStreamFollowsTheMachinesAddressOrNamesItsLack",
                 "datagramsFitThePortsMtu",
                 "whatAShaperDropsIsLoss",
+                "whatTheQueueDropsOfOtherTrafficIsNoLoss",
                 "aKeyFrameThatTheQueueHasRoomForIsNoLoss",
                 "aGeneralQueryComesWithASenderAndWithout",
                 "rtpWithAWrongChecksumIsNotRead",
@@ -108,6 +110,27 @@ class BridgeLinesIT {
             });
         }
 
+        /** The other stream stands for a download. Its own loss shows that the relay has seen the port's drops. */
+        void whatTheQueueDropsOfOtherTrafficIsNoLoss() throws Exception {
+            sh("""
+                    tc qdisc add dev line root handle 1: htb default 20
+                    tc class add dev line parent 1: classid 1:10 htb rate 100mbit quantum 1514
+                    tc class add dev line parent 1: classid 1:20 htb rate 100mbit quantum 1514
+                    tc qdisc add dev line parent 1:20 tbf rate 1mbit burst 32kbit latency 100ms
+                    tc filter add dev line parent 1: protocol ip u32 match ip dst 239.9.0.1/32 flowid 1:10
+                    """);
+            StreamSink other = lines.open("line", BoxAddress.parse(2, "", "239.9.0.2:5000"), () -> 0, () -> 0);
+            AtomicInteger lossy = new AtomicInteger();
+
+            await(() -> {
+                other.send(new byte[70 * TsPackets.BYTES], 70 * TsPackets.BYTES);
+                send(70);
+                boolean otherLoses = other.measure().lossPpm() > 0;
+                assertThat(stream.measure().lossPpm()).isZero();
+                return otherLoses && lossy.incrementAndGet() == 80;
+            });
+        }
+
         void aKeyFrameThatTheQueueHasRoomForIsNoLoss() throws Exception {
             sh("tc qdisc add dev line root tbf rate 8kbit burst 70kb limit 2mb");
             for (int batch = 0; batch < 7; batch++) {
@@ -147,7 +170,7 @@ class BridgeLinesIT {
         void rtpWithAWrongChecksumIsNotRead() throws Exception {
             BlockingQueue<Integer> numbers = new LinkedBlockingQueue<>();
             try (PacketRing ring = new PacketRing(lines.indexOf("line"))) {
-                ring.showTo(new MulticastSwitch.Tap() {
+                ring.showTo(new Uplink.Tap() {
                     @Override
                     public void onDatagram(
                             long address, int source, byte[] data, int length, boolean whole, long atUs) {
@@ -199,7 +222,7 @@ class BridgeLinesIT {
         }
 
         private void awaitVideo() throws Exception {
-            try (PacketSocket box = new PacketSocket(tv, PacketFilter.wholeDatagrams())) {
+            try (PacketSocket box = new PacketSocket(tv, PacketFilter.wholeDatagrams(0))) {
                 await(() -> {
                     send(Showings.MOST_PACKETS);
                     return box.receive(heard);

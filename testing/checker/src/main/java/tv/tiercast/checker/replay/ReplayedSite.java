@@ -16,6 +16,7 @@ import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
 
 /** What is known of one site so far in a replay, and where its rules report. */
 public final class ReplayedSite {
@@ -47,6 +48,7 @@ public final class ReplayedSite {
 
     private final int id;
     private final RunFacts run;
+    private final Outages outages;
     private final Findings findings;
     private final ReplayedTable table;
     private final List<Gap> gaps = new ArrayList<>();
@@ -59,11 +61,13 @@ public final class ReplayedSite {
     private long readingDueUs;
     private final NavigableSet<Long> fallbacksUs = new TreeSet<>();
     private final List<Cap> pastReadings = new ArrayList<>(0);
+    private final List<Cap> inferred = new ArrayList<>(0);
     private final List<OwnCatalog> ownCatalogs = new ArrayList<>(1);
 
     ReplayedSite(int id, RunFacts run, UnreadSpans unread, Findings findings) {
         this.id = id;
         this.run = run;
+        this.outages = run.outages(id);
         this.findings = findings;
         this.table = new ReplayedTable(unread);
     }
@@ -84,7 +88,7 @@ public final class ReplayedSite {
     /** Whether it is the device's lowest tier, which needs no measurement, in any catalog that may have been used. */
     public boolean mayBeLowestTier(Place place, String device) {
         return Stream.concat(
-                        run.catalogsBy(place.sinceUs() + SLACK_US),
+                        catalogsBy(place.sinceUs()).stream(),
                         ownCatalogs.stream().map(OwnCatalog::catalog))
                 .anyMatch(catalog -> catalog.menu(place.channel(), device).lowestKbps() == place.kbps());
     }
@@ -101,7 +105,7 @@ public final class ReplayedSite {
     }
 
     public List<Catalog> catalogsBy(long atUs) {
-        return run.catalogsBy(atUs + SLACK_US).toList();
+        return run.catalogsBy(atUs + SLACK_US);
     }
 
     /** As that version of the network has it. */
@@ -114,7 +118,7 @@ public final class ReplayedSite {
     }
 
     public Outages outages() {
-        return run.outages(id);
+        return outages;
     }
 
     /** When the operator asked to stop the viewer, or else when that was confirmed; never, if it was not. */
@@ -158,6 +162,7 @@ public final class ReplayedSite {
         return Stream.of(
                         declarations().caps(),
                         pastReadings.stream(),
+                        inferred.stream(),
                         Stream.of(new Cap(readingKbps, readingDueUs, History.NEVER_US)))
                 .flatMap(caps -> caps)
                 .toList();
@@ -167,6 +172,11 @@ public final class ReplayedSite {
     public boolean wasCappedAt(long kbps, long fromUs, long untilUs) {
         return caps().stream()
                 .anyMatch(cap -> cap.kbps() <= kbps && cap.fromUs() <= untilUs && cap.untilUs() >= fromUs);
+    }
+
+    /** Whether the forwarder has given this very figure as what it infers from loss. */
+    public boolean wasInferred(long kbps) {
+        return inferred.stream().anyMatch(cap -> cap.kbps() == kbps);
     }
 
     /** Whether a new fallback or an early cut was seen between these times. */
@@ -281,6 +291,14 @@ public final class ReplayedSite {
         readingKbps = kbps;
     }
 
+    /** While the forwarder was not watched, it may have changed at any time. */
+    void setInferred(LinkCapacity reading, long atUs) {
+        inferred.replaceAll(cap -> new Cap(cap.kbps(), cap.fromUs(), Math.min(cap.untilUs(), atUs)));
+        if (reading.hasKbps()) {
+            inferred.add(new Cap(reading.getKbps(), Math.min(gapSinceUs(), atUs - SLACK_US), History.NEVER_US));
+        }
+    }
+
     void noteFallback(long atUs) {
         fallbacksUs.add(atUs);
     }
@@ -303,18 +321,6 @@ public final class ReplayedSite {
     /** Whether the forwarder has been away since the chain's last record. Its table may then lack some that the log has. */
     public boolean isDoubted() {
         return doubted;
-    }
-
-    /** Whether the forwarder's disk may have lost this delivery by that time, before the viewer had heard of it. */
-    public boolean mayHaveLostUnheard(ReplayedViewer viewer, Place place, long atUs) {
-        return place.isMember()
-                && viewer.heard().stream()
-                        .noneMatch(heard -> heard.number() >= place.number() && heard.sinceUs() < atUs - SLACK_US)
-                && outages()
-                        .any(
-                                place.sinceUs() - SLACK_US,
-                                atUs,
-                                span -> span.hits(Fault.Target.FORWARDER) && (span.spoiledDisk() || span.fullDisk()));
     }
 
     void endDoubt() {

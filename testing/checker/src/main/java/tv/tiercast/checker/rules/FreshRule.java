@@ -11,6 +11,7 @@ import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.LinkBounds;
+import tv.tiercast.checker.replay.Openings;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
@@ -61,7 +62,6 @@ final class FreshRule implements PromiseRule {
                 && to.kbps() <= move.settledKbps();
         boolean up = to.kbps() > move.from().kbps()
                 && !takenBack
-                && !staysAsDelivered(commit, move)
                 && !site.mayBeLowestTier(to, move.viewer().device());
         if (!up
                 && !(to.kbps() < commit.presentKbps(move)
@@ -82,13 +82,6 @@ final class FreshRule implements PromiseRule {
                         link.mostKbps(),
                         Math.min(move.heldKbps(), move.viewer().place().kbps()));
         return up && !carried ? "no report of the last 5 s shows more than " + link.mostKbps() + " kbit/s" : null;
-    }
-
-    /** An opening that starts from the place which the viewer still has raises nobody. */
-    private static boolean staysAsDelivered(Commit commit, Placement move) {
-        return commit.kind() == Commit.Kind.FALLBACK
-                && !move.from().isForLink()
-                && move.to().equals(move.viewer().place());
     }
 
     private boolean mayHaveLostCut(Commit commit) {
@@ -162,12 +155,15 @@ final class FreshRule implements PromiseRule {
 
     private boolean needsMeasurement(DeliveryStep.Move move, DeliveryStep step) {
         Place to = move.to();
+        // An opening after a forwarder's restart delivers stored moves late. Its commits date them by their decisions.
+        boolean late = step.bringsSnapshot()
+                && site.isDoubted()
+                && !site.outages().locallyCalm(step.acceptedUs() - UNSURE_US, step.acceptedUs());
         if (move.isDown()) {
-            // An opening keeps a stored lowering if the forwarder may have delivered it and lost it.
-            boolean unsure = step.bringsSnapshot()
-                    && site.isDoubted()
-                    && !site.outages().locallyCalm(step.acceptedUs() - UNSURE_US, step.acceptedUs());
-            return to.isForLink() && !unsure;
+            return to.isForLink() && !late;
+        }
+        if (late && Openings.lieBetween(step.versionBefore(), site.table().version())) {
+            return false;
         }
         return move.isUp()
                 && to.reason() != Reason.REQUESTED

@@ -26,14 +26,17 @@ final class MixAims {
                     case FALLBACK -> Sets.union(OF_FAULTS_IN_A_CUT, Set.of(Check.LEASE, Check.EARLY_CUT, Check.VOID));
                     case UNHEARD -> Set.of(Check.ENDED_CUT);
                     case LINES -> Set.of(Check.RAISE_ON_A_LINE, Check.LOAD_OF_A_PORT);
+                    case HOMES -> Set.of(Check.RAISE_ON_A_LINE, Check.ROOM_OF_THE_WAITING, Check.WAIT);
                     case STALLS, SLOW -> Set.of(Check.LOWERING, Check.WAIT, Check.DELIVERED_MOVE);
                     case TIERS -> Set.of(Check.UNAVAILABLE_TIER, Check.ENCODERS, Check.CHARGED_LOAD);
                     case CHANNELS -> Set.of(Check.FAVOURED_CHANNELS, Check.OWED_RESERVE, Check.PARKING_WITHOUT_A_CUT);
                     case PACKAGES -> Set.of(Check.ENTITLEMENT, Check.STOP);
+                    case CONGESTION -> Set.of(Check.INFERRED_READING, Check.LOWERING_BY_CUT);
                     case STEADY -> Set.of(Check.STEADY_STATE);
                 });
         if (mix == Mix.DEFAULT) {
             aims.remove(Check.SAMPLED_LEDGER); // the simulation sees the receipts themselves
+            aims.remove(Check.INFERRED_READING);
             aims.removeAll(OF_FAULTS_IN_A_CUT);
             Stream.of(Mix.PACKAGES, Mix.UNHEARD, Mix.STEADY, Mix.TIERS, Mix.LINES, Mix.CHANNELS)
                     .forEach(other -> aims.removeAll(of(other)));
