@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.protocol.CatalogContents;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.SiteReceipt;
@@ -29,6 +30,7 @@ import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.protocol.site.ViewerOverrides;
 import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.runtime.Document;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
@@ -39,6 +41,7 @@ final class ShadowController implements LinkHandler {
     static final long BUDGET_KBPS = 100_000_000;
     static final NetworkConfig CATALOG = BuiltIn.network(100);
 
+    private static final Document CONTENTS = CatalogContents.documentOf(CATALOG);
     private static final long PRESENCE_MS = 50;
 
     /** Further than a site may run ahead of its controllers. */
@@ -130,7 +133,7 @@ final class ShadowController implements LinkHandler {
         agent = link;
         servingSinceMs = loop.nowMs();
         send(ControllerFrame.newBuilder()
-                .setConfig(CATALOG)
+                .setCatalog(CatalogContents.noticeOf(CATALOG.getVersion(), CONTENTS))
                 .setTopology(Topology.newBuilder()
                         .setVersion(1)
                         .setShardCount(1)
@@ -144,6 +147,9 @@ final class ShadowController implements LinkHandler {
         try {
             AgentFrame frame = AgentFrame.parseFrom(bytes);
             agentMs = frame.getNowMs();
+            if (frame.hasWantCatalog()) {
+                send(CatalogContents.answerWith(CONTENTS, Document.EMPTY));
+            }
             frame.getMessagesList().forEach(this::onMessage);
         } catch (InvalidProtocolBufferException e) {
             throw new UncheckedIOException(e);

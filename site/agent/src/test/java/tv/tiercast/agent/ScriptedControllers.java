@@ -3,6 +3,7 @@ package tv.tiercast.agent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.CatalogContents;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.EndedCut;
@@ -38,6 +40,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.Attach;
+import tv.tiercast.protocol.site.CatalogRequest;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.KeyNote;
@@ -53,6 +56,7 @@ import tv.tiercast.protocol.site.ViewerOverrides;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.Document;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
@@ -141,6 +145,7 @@ final class ScriptedControllers {
     final Map<Long, Link> linkOfClock = new HashMap<>();
     long ownerHeardMs;
     private final Map<Link, Long> agentMs = new HashMap<>();
+    private final Map<ByteString, Document> catalogs = new HashMap<>();
     private long firstBidMs;
     private long bidMs;
     long siteMinusOwnMs;
@@ -172,7 +177,7 @@ final class ScriptedControllers {
     }
 
     /** Makes {@link #JOIN_KBPS} the lowest tier. */
-    private void withdrawLowTiers() {
+    void withdrawLowTiers() {
         NetworkConfig.Builder next = network.toBuilder().setVersion(network.getVersion() + 1);
         for (ChannelConfig.Builder channel : next.getChannelsBuilderList()) {
             while (channel.getTiers(0).getKbps() < JOIN_KBPS) {
@@ -210,9 +215,16 @@ final class ScriptedControllers {
     }
 
     private void sendCatalog(Link link) {
-        ControllerFrame.Builder frame = ControllerFrame.newBuilder().setConfig(network);
-        frame.getConfigBuilder().getChannelsBuilder(119).getTiersBuilder(0).setInvented(true);
-        send(link, frame);
+        NetworkConfig.Builder catalog = network.toBuilder();
+        catalog.getChannelsBuilder(119).getTiersBuilder(0).setInvented(true);
+        Document contents = CatalogContents.documentOf(catalog.build());
+        catalogs.put(contents.digest(), contents);
+        send(link, ControllerFrame.newBuilder().setCatalog(CatalogContents.noticeOf(network.getVersion(), contents)));
+    }
+
+    private void answer(Link link, CatalogRequest request) {
+        Document base = catalogs.getOrDefault(request.getBase(), Document.EMPTY);
+        send(link, CatalogContents.answerWith(catalogs.get(request.getDigest()), base));
     }
 
     void announce() {
@@ -514,6 +526,9 @@ final class ScriptedControllers {
                 if (!mute.contains(id)) {
                     AgentFrame read = AgentFrame.parseFrom(frame);
                     agentMs.put(link, read.getNowMs() - loop.nowMs());
+                    if (read.hasWantCatalog()) {
+                        answer(link, read.getWantCatalog());
+                    }
                     read.getMessagesList().forEach(message -> onMessage(link, message));
                 }
             } catch (InvalidProtocolBufferException e) {
