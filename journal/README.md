@@ -7,6 +7,7 @@ Each note records one design decision: the problem, the options with their numbe
 
 Read these first. They shaped the product most.
 
+- [where-the-time-goes](where-the-time-goes.md): The tables of two million viewers, beside the limit, and what stands in the way.
 - [the-site-writes-its-records](the-site-writes-its-records.md): Each site plans, and the controllers only keep its log; the options, the rules and what their checks found.
 - [the-switch-over](the-switch-over.md): Both ways of planning were measured from one build, and where the winner is worse.
 - [planner](planner.md): A knapsack is solved level by level, and an exact search checks each cut.
@@ -232,6 +233,7 @@ Read these first. They shaped the product most.
 - [the-agents-tests-on-the-chain](the-agents-tests-on-the-chain.md): The agent's tests ran on both ways of planning until one was deleted.
 - [judging-the-checks](judging-the-checks.md): A second reader's verdict on each check that could not fail, or had been changed.
 - [the-labs-cost](the-labs-cost.md): What the lab's viewers cost, and when a run is no measurement.
+- [the-labs-table](the-labs-table.md): How a run measures its own limit, phases and machines.
 - [a-link-for-each-site](a-link-for-each-site.md): How the lab gives the controllers a real fleet's 6,000 links without a thread for each.
 - [judging-where-the-history-lies](judging-where-the-history-lies.md): Site hosts judge their own parts, and the costly rules look only at what a record can change.
 

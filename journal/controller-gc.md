@@ -70,3 +70,18 @@ Two smaller causes went with it. A peer's other frames now count when its pulse 
 | A controller of the demo on two cores, MB | 376, 378 | 354, 355, 449 |
 
 Ending the failovers did not make that storm quicker. Its records came later, which is not explained.
+
+## Two million viewers outgrow the headroom
+
+A model's run of 0.7.0 at full size showed the heap growing from the 2.1 GB that were supplied at the start to 9.6 GB, in the cut and the burst. While `heap-headroom` took a core, the controller's disk writes fell from 1,400 a second to under 300.
+So the quarter ahead came too late, and the supplying itself did the harm.
+
+| Option | Why it lost or won |
+|---|---|
+| 3.3 MB for each configured site, at the start | It is the earliest. But three controllers on a laptop, with a large network and no viewers, would take all its memory. Not run. |
+| Eight times what is left after a collection | Under ZGC that figure includes all that was allocated during the cycle, so rehearsals would inflate it. Not run. |
+| Hold the soft limit down to what has been supplied | It trades the stall for collecting all the time, and would need tuning for ledgers that are about to go. Not run. |
+| **5 kB for each viewer that the shards hold** | A real audience arrives over hours, so this is long before its burst. It stops at half of the heap's limit, where ZGC stops too. |
+
+In [one pair of full-size runs](where-the-time-goes.md), that thread took 0.63 cores while the first audience joined, 0.06 in the shortage and under 0.02 in the burst. Under 0.7.0 it took 0.32, 0.21 and 0.30.
+That pair also differs in the second commit, so the gain in waiting is not known by itself. A controller that restarts at the peak now touches all of that memory while it is cold.

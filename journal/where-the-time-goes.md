@@ -7,4 +7,78 @@ One machine carries about 600 sites, and its controllers share their cores with 
 1. What does 0.7.0 do at two million viewers when each site's owner and standby have their own links? No earlier run of that size had more than 240 links, and a real fleet has 6,000.
 2. What do touching the heap ahead of need and admitting after one commit change there, and what is then the largest wait?
 
-A run of 200 sites on eight machines comes first, to try the scripts and the table.
+A run of 200 sites on eight machines came first, to try the scripts and [the table](the-labs-table.md).
+
+## The machines
+
+`short-evening` with seed 70311 ran on 60 site machines of 4 cores, three controllers of 8 and a runner of 4, with real disks, default settings and a round trip of 10 ms. They were virtual and noisy.
+All of a machine's traffic went through one tunnel, whose one thread is part of its eight cores. **These are single runs, in the order below.** "0.7.0" is its nodes under the new lab, with the lane's change that gives each site its links.
+
+## With a link for each site, it never starts
+
+| 6,000 links to each controller | `bde9a71d`, with one commit | 0.7.0 |
+|---|---|---|
+| Viewers admitted, of 2,001,000 | 63 after 86 s | 0 after 70 s |
+| Links that a controller had at one time | 1,100 to 4,200 | 700 to 6,000, rising and falling |
+| TCP segments a second at a controller: in; out | | 31,000 to 60,000; 26,000 to 75,000 |
+| Probes a second at a controller: in; answered | | 13,000 to 76,000; 500 to 10,000 |
+| The tunnel's thread, of one core | 64 to 98% | 78 to 94% |
+| A controller's machine was idle; stolen from | 10 to 43%; 3 to 47% | 33 to 54%; 4 to 31% |
+
+We stopped both runs. There are no phases or waits to give, since half of the machines never finished the first phase. The rates are from the kernel's counters, in six spans of 5 s on each controller.
+
+**The controllers' cores were not full. Their network was, and the agents kept it so.**
+
+1. Idle links alone fill it. By the code, 6,000 links get 60,000 presences a second, and send 30,000 heartbeats and 6,000 summaries or more, each with TCP's acknowledgement. The one controller that had all its links passed 60,000 segments in and 73,000 out, and lost them again within 20 s.
+2. A late presence makes an agent send more. From 110 ms of silence it probes all three replicas every 10 ms, and from 250 ms on every 30 ms, for ever. That is up to 200,000 probes a second for each controller, of which the tunnel passed a third.
+3. Links then fall silent for 3 s, are dropped, and are dialled again within 250 ms, each with a handshake and, in these builds, the whole catalog.
+
+A real network card passes more packets than this tunnel. But the second step is a loop in the product, which any slow controller can start.
+Backing off the probes would not have let these runs start, because of the first step, so we did not patch it. **Liveness that is paid for by work has to come before any other full-size figure counts.** That is a reason to build it before blind storage.
+
+## With 120 shared links
+
+| p50 / p99, ms | The limit | 0.7.0 | `bde9a71d` | Of that: the lab's delay | To delivery | To the answer |
+|---|---|---|---|---|---|---|
+| All requests | 13 / 57 | 130 / 3,998 | 62 / 1,139 | 0.2 / 350 | 58 / 946 | 0.8 / 36 |
+| In calm | 13 / 56 | 52 / 418 | 29 / 375 | 0.2 / 133 | 28 / 218 | 0.1 / 18 |
+| In the shortage | 13 / 57 | 60 / 2,884 | 28 / 1,008 | 0.2 / 623 | 27 / 569 | 0.2 / 21 |
+| In its burst | 14 / 63 | 216 / 4,981 | 110 / 1,303 | 0.2 / 354 | 104 / 1,163 | 1.8 / 43 |
+| All, without starved site machines' seconds | 12 / 23 | 102 / 2,130 | 48 / 733 | 0.1 / 15 | 46 / 692 | 0.6 / 14 |
+| Every link halved, until viewers hold it | 0.9 / 40 for a sync | 122 / 422 | 117 / 440 | | | |
+| Refused for overload; `priority` findings | 0; 0 | 313; 24 | 0; 1 | | | |
+| The lab's lag at p99 | | 526 | 355 | | | |
+| Judging the run, s | | 34 | 36 | | | |
+
+The limit is that of the newer build's run, and the other's was within 3 ms at the median and 9 at p99. It is the time of a bare datagram to two of three disks and back, from every site machine, all through the run.
+The lab doubts both runs as measurements. The newer build ran first. It also has the history in its own process, and touches its heap ahead.
+
+| When the site machines had finished | Half | 90% | The last | Why the last three were last |
+|---|---|---|---|---|
+| The first audience, s | 14.9 | 38.6 | 52.6 | One was 90% busy, and two lost 23 and 38% to their hosts. |
+| The same under 0.7.0 | 34.5 | 49.4 | 62.6 | One was 92% busy, and two lost 16 and 17%. |
+| Every link halved, until the uplinks fit, ms | 98 | 191 | 296 | They lost 26 to 45%. |
+| The same under 0.7.0 | 93 | 193 | 414 | Two lost half, and nothing stood out for the third. |
+| The burst of 10 s, s | 10.3 | 11.2 | 16.3 | They lost 24 to 53%. |
+| The same under 0.7.0 | 10.2 | 10.9 | 24.5 | They lost 43 to 53%, and controllers 12%. |
+
+The first audience's figures are not comparable. The newer build's sites had about 30 s more to warm up, while the tunnels recovered from the run before.
+
+| Cores of the mean machine, under `bde9a71d` | Computing | Kernel, mostly sending | Disk | Idle | Stolen (most) | Threads: running (waiting for a core) |
+|---|---|---|---|---|---|---|
+| A controller, first audience | 2.7 | 2.5 | 0.3 | 2.2 | 0.2 (0.3) | Shards 1.0 (1.0), touching the heap 0.6, links 0.5 (0.8), compilers 0.5 |
+| In calm | 2.2 | 1.9 | 0.3 | 2.8 | 0.7 (1.0) | Shards 1.0 (0.7), links 0.5 (0.6) |
+| In the burst | 3.5 | 2.0 | 0.2 | 1.9 | 0.2 (0.3) | Shards 2.0 (1.2), links 0.6 (1.0) |
+| A site machine, first audience | 1.8 | 0.6 | 0 | 1.2 | 0.4 (1.4) | Compilers 0.7 (2.4), lanes 0.45, the lab 0.3 |
+| In calm | 0.7 | 0.6 | 0.1 | 2.1 | 0.6 (2.1) | Lanes 0.44, the lab 0.33, the forwarder 0.08 |
+| In the burst | 1.1 | 0.8 | 0 | 1.6 | 0.5 (2.1) | Lanes 0.79, the lab 0.43, the forwarder 0.09 |
+
+The history's process is in the totals, but that build's table did not name its threads.
+
+### What follows
+
+1. **One commit halves the median,** in calm and in the burst. The wait after delivery fell from 56 ms to 0.8. A calm request is now 2.2 times the limit at the median.
+2. **The burst waits for the shards' four threads.** They run for 2.0 cores and wait for a core for 1.2 more, so they are 80% taken while two cores idle. Blind storage is the cure for that.
+3. **Hosts set much of the tail, but not all.** Without starved site machines the limit's p99 is 23 ms and the requests' 733, which is 32 times as much.
+4. **A cut is as slow as before.** One lane plans 50 sites in turn, and the median request of that second waits 0.5 s behind the telling.
+5. **A start still drops reports:** 590,000 datagrams, against 2.1 million.

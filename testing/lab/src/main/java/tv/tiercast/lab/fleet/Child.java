@@ -164,6 +164,11 @@ public final class Child {
         return earlierCpuNanos + cpuNanos + recorderCpuNanos;
     }
 
+    /** That of a controller's history. 0 if there is none. */
+    public long recorderPid() {
+        return recorder().map(ProcessHandle::pid).orElse(0L);
+    }
+
     /** Finding it reads the whole list of processes, so that is done only when it has changed. */
     private synchronized Optional<ProcessHandle> recorder() {
         if (process != null && name.startsWith("controller") && (recorder == null || !recorder.isAlive())) {

@@ -113,7 +113,12 @@ final class Testbed implements AutoCloseable {
     private Map<String, Long> pidByName() {
         Map<String, Long> pids =
                 new HashMap<>(Map.of("run", ProcessHandle.current().pid()));
-        children.all().forEach(child -> pids.put(child.name(), child.pid()));
+        for (Child child : children.all()) {
+            pids.put(child.name(), child.pid());
+            if (child.recorderPid() != 0) {
+                pids.put(child.name().replace("controller", "history"), child.recorderPid());
+            }
+        }
         return pids;
     }
 
