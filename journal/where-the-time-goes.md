@@ -62,7 +62,7 @@ The lab doubts both runs as measurements. The newer build ran first. It also has
 | The burst of 10 s, s | 10.3 | 11.2 | 16.3 | They lost 24 to 53%. |
 | The same under 0.7.0 | 10.2 | 10.9 | 24.5 | They lost 43 to 53%, and controllers 12%. |
 
-The first audience's figures are not comparable. The newer build's sites had about 30 s more to warm up, while the tunnels recovered from the run before.
+The first audience's figures are not comparable. The newer build's sites had about 30 s more to warm up, since no agent was served for that long. We did not trace why; the run before had left the tunnels full.
 
 | Cores of the mean machine, under `bde9a71d` | Computing | Kernel, mostly sending | Disk | Idle | Stolen (most) | Threads: running (waiting for a core) |
 |---|---|---|---|---|---|---|
@@ -80,5 +80,5 @@ The history's process is in the totals, but that build's table did not name its 
 1. **One commit halves the median,** in calm and in the burst. The wait after delivery fell from 56 ms to 0.8. A calm request is now 2.2 times the limit at the median.
 2. **The burst waits for the shards' four threads.** They run for 2.0 cores and wait for a core for 1.2 more, so they are 80% taken while two cores idle. Blind storage is the cure for that.
 3. **Hosts set much of the tail, but not all.** Without starved site machines the limit's p99 is 23 ms and the requests' 733, which is 32 times as much.
-4. **A cut is as slow as before.** One lane plans 50 sites in turn, and the median request of that second waits 0.5 s behind the telling.
+4. **A cut is as slow as before.** One lane plans 50 sites in turn, and the median request of that second waits 0.5 s, probably behind the telling.
 5. **A start still drops reports:** 590,000 datagrams, against 2.1 million.
