@@ -30,7 +30,9 @@ class ShardRouteTest {
         SiteClock clock = new SiteClock(agent, lane);
         DatagramPort port = agent.network().bind(new Address("agent", 7000), lane, (from, data, length) -> {});
         ControllerLink link = new ControllerLink(silent, clock, null);
-        link.echoes.onKey(ProbeKey.newBuilder().setId(1).build(), InetSocketAddress.createUnresolved(silent.host(), silent.port()));
+        link.echoes.onKey(
+                ProbeKey.newBuilder().setId(1).build(),
+                InetSocketAddress.createUnresolved(silent.host(), silent.port()));
         ShardRoute shard = new ShardRoute(0, clock.nowMs());
         shard.setReplicas(List.of(link));
         lane.every(10, MILLISECONDS, () -> shard.probe(port, clock.tick()));
