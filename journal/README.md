@@ -76,6 +76,8 @@ Read these first. They shaped the product most.
 
 ## Controllers and replication
 
+- [counts-beside-each-step](counts-beside-each-step.md): The owner counts its site beside each step, so that a controller can describe it without a ledger.
+- [unlanded/blind-store](unlanded/blind-store.md): A patch in which replicas keep only bytes and fold them by themselves; what it gains, and what is left.
 - [record-pipeline](record-pipeline.md): How a controller batches and orders its planning.
 - [sharing-a-commit](sharing-a-commit.md): A leader's shards share a thread until it is crowded, and where a controller's CPU goes.
 - [log-layout](log-layout.md): All shards share one log, so one sync serves them all.
@@ -197,6 +199,7 @@ Read these first. They shaped the product most.
 - [metrics-of-quality](metrics-of-quality.md): Where the metrics of quality come from.
 - [history](history.md): Controllers keep a week of history in Parquet files.
 - [history-under-faults](history-under-faults.md): No history file is decoded unverified or deleted on one witness, and controllers copy what they lack.
+- [the-historys-process](the-historys-process.md): A child process of a lower priority records the history, from a bounded spool.
 - [packages](packages.md): The agent judges packages and stops, and tickets are issued in bulk.
 - [ports-from-the-centre](ports-from-the-centre.md): A site's ports table lies beside its ledger in the shard.
 - [enrolment](enrolment.md): Each controller has an issuer, so that sites can get and renew their own certificates.
