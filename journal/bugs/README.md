@@ -133,6 +133,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [failing-disk-stops-the-forwarder](failing-disk-stops-the-forwarder.md): A forwarder did not start on a failing or read-only disk.
 - [fallback-lost](fallback-lost.md): A fallback that viewers have heard can be lost.
 - [fallback-reuses-a-lost-number](fallback-reuses-a-lost-number.md): A fallback reused the number of a lost one.
+- [fallback-takes-a-lost-installs-number](fallback-takes-a-lost-installs-number.md): A fallback took the number of an install that a lost disk had delivered.
 - [fast-clock-dates-a-ticket](fast-clock-dates-a-ticket.md): A ticket dated by a fast clock outranked later ones.
 - [fast-clock-deletes-rules](fast-clock-deletes-rules.md): One fast clock deleted running rules and disabled tiers.
 - [fast-clock-prolongs-expiries](fast-clock-prolongs-expiries.md): One fast clock prolonged tickets, cuts and disabled tiers.

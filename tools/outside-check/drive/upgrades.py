@@ -1,4 +1,4 @@
-"""The steps of the changelog: from 0.5.0 or 0.6.0 to this release and back, and from this release to a later one."""
+"""The steps of the changelog: from 0.6.0 or 0.7.0 to this release and back, and from this release to a later one."""
 
 from __future__ import annotations
 
@@ -55,7 +55,7 @@ class Upgrades:
         with contextlib.ExitStack() as lone_is_unheard:
             lone_is_unheard.enter_context(self._faults.cut_off("b"))
             self._monitors["b"].read(CUT_SITES[1], loads[CUT_SITES[1]] * 2 // 3)
-            wait_until("a fallback of the earlier release", lambda: self._monitors["b"].fallbacks[CUT_SITES[1]])
+            self._await_fit(CUT_SITES[1])
             self._desks[SHORT_SITES[1]].declare(SHORT_KBPS[1] - 1000)
             with self._faults.stopped(CONTROLLERS), self._faults.cut_off("a"):
                 time.sleep(1)

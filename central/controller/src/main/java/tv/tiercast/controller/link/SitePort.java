@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.node.RefusedAgents;
 import tv.tiercast.controller.restore.LostSettings;
@@ -38,7 +40,7 @@ public final class SitePort implements LinkHandler {
             BooleanSupplier directoryChecked) {
         this.network = platform.network();
         this.probes = new ProbePort(platform);
-        Announcements announcements = new Announcements();
+        CatalogDesk catalogs = new CatalogDesk(platform.newLoop("catalogs"), node);
         List<Loop> loops = IntStream.range(0, Math.min(MAX_LANES, platform.cores()))
                 .mapToObj(i -> platform.newLoop("sites-" + i))
                 .toList();
@@ -54,7 +56,7 @@ public final class SitePort implements LinkHandler {
                     probes,
                     lostSettings,
                     refused,
-                    announcements,
+                    catalogs,
                     shards,
                     directoryChecked));
         }
@@ -66,7 +68,14 @@ public final class SitePort implements LinkHandler {
         network.listen(address, this::nextLoop, network.paced(this));
     }
 
-    /** Tells agents of a change in topology or configuration. Any thread may call it. */
+    /** Tells agents what has changed for them, if anything. Any thread may call it. */
+    public void onDirectory(@Nullable ClusterView previous, ClusterView next) {
+        if (previous == null || Announcements.differ(previous, next)) {
+            announce();
+        }
+    }
+
+    /** Tells all agents the topology, the catalog and the presence. Any thread may call it. */
     public void announce() {
         lanes.forEach(lane -> lane.announceSoon(LinkLane.ALL_SHARDS));
     }
