@@ -204,6 +204,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [join-beside-a-raise-overfills-a-line](join-beside-a-raise-overfills-a-line.md): A join and a neighbour's raise together overfilled their line.
 - [join-commits-an-invalid-network](join-commits-an-invalid-network.md): A join commits a network that no operator could apply.
 - [join-rides-a-raise-that-is-not-made](join-rides-a-raise-that-is-not-made.md): A join rode a mate's raise that was never made.
+- [just-admitted-viewer-is-missed](just-admitted-viewer-is-missed.md): `why` and previews missed a viewer that had just been admitted.
 - [labs-box-begins-on-another-codec](labs-box-begins-on-another-codec.md): The lab's box showed nothing after a slow start.
 - [lagging-controller-doubts-a-site-for-good](lagging-controller-doubts-a-site-for-good.md): A controller that lagged over a change of keys refuses healthy sites for good.
 - [lapsed-socket-hears-later-sessions](lapsed-socket-hears-later-sessions.md): A socket whose ticket has ended is told all that its viewer watches.

@@ -46,7 +46,15 @@ class SiteQueriesTest {
     private final WritingAgent agent = WritingAgent.owning(cluster, 1, 20);
 
     @Test
-    void aStoredMoveIsShownAsUnconfirmedAndLeavesNoTraceOnceVoided() throws Exception {
+    void aCopyForDecidingHasAViewerWhoseAdmissionIsOnlyStored() throws Exception {
+        agent.store(agent.join(21, 15));
+        SiteCopy copy = cluster.reply(0, 1, COPY.clone().setAsStored(true)).getCopy();
+        assertThat(copy.getLedger().getViewerList()).hasSize(21).contains(21L);
+        assertThat(copy.getLinksList()).hasSize(21);
+        assertThat(copy.getLedger().getUnconfirmedList()).isEmpty();
+    }
+
+    @Test void aStoredMoveIsShownAsUnconfirmedAndLeavesNoTraceOnceVoided() throws Exception {
         agent.store(agent.join(21, 15));
         SiteCopy copy = cluster.reply(0, 1, COPY).getCopy();
         assertThat(copy.getLedger().getViewerList()).doesNotContain(21L);

@@ -276,9 +276,7 @@ public final class ConfigCalls {
                 .mapToObj(new ShardQueries(backend).copies()::vouched)
                 .toList();
         return SiteSet.of(copies.stream()
-                .map(copy -> copy.get().getLedger())
-                .filter(ledger -> ledger.getViewerCount() > 0 || ledger.getUnconfirmedCount() > 0)
-                .mapToInt(SiteSnapshot::getSite));
+                .map(Supplier::get).filter(copy -> copy.getLedger().getViewerCount() > 0 || copy.getState().getViewers() > 0).mapToInt(copy -> copy.getState().getSite()));
     }
 
     private static void requireVersion(long version, Settings settings) {

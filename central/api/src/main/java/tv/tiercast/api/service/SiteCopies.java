@@ -23,12 +23,12 @@ final class SiteCopies {
 
     /** For showing. If the leader is slow, it is a stale one. */
     Supplier<ShardQueries.Answer> soonest(int site, boolean withSeries) {
-        return ask(ofAnyReplica, site, withSeries);
+        return ask(ofAnyReplica, site, Query.newBuilder().setWithSeries(withSeries));
     }
 
-    /** For deciding. It waits for a slow leader, and refuses what only a follower has. */
+    /** For deciding, so it has all that is stored. It waits for a slow leader, and refuses what only a follower has. */
     Supplier<SiteCopy> vouched(int site) {
-        Supplier<ShardQueries.Answer> asked = ask(ofLeaders, site, false);
+        Supplier<ShardQueries.Answer> asked = ask(ofLeaders, site, Query.newBuilder().setAsStored(true));
         return () -> {
             ShardQueries.Answer answer = asked.get();
             if (answer.stale()) {
@@ -40,10 +40,8 @@ final class SiteCopies {
     }
 
     private static Supplier<ShardQueries.Answer> ask(
-            SharedAnswers<Query, Supplier<ShardQueries.Answer>> copies, int site, boolean withSeries) {
-        CompletableFuture<Supplier<ShardQueries.Answer>> asked = copies.ask(Query.newBuilder()
-                .setCopy(site)
-                .setWithSeries(withSeries)
+            SharedAnswers<Query, Supplier<ShardQueries.Answer>> copies, int site, Query.Builder query) {
+        CompletableFuture<Supplier<ShardQueries.Answer>> asked = copies.ask(query.setCopy(site)
                 .setAskOwner(true)
                 .build());
         return () -> {

@@ -93,10 +93,8 @@ public final class ViewerCalls {
                 .filter(move -> move.getViewer() == request.getViewer())
                 .findFirst();
         String stored = storedMove.map(Explanations::stored).orElse("");
-        if (storedMove.filter(move -> !move.getGone()).isPresent()
-                && !copy.getState().getConnected()) {
-            // Most likely the site has delivered it, and was cut off before it could say so.
-            Ledger likely = ledger.amendedBy(List.of(storedMove.get()));
+        if (storedMove.filter(move -> mayBeHeld(move, ledger, copy.getState().getConnected())).isPresent()) {
+Ledger likely = ledger.amendedBy(List.of(storedMove.get()));
             return viewer.setPlace(place(index, likely, likely.slotOf(request.getViewer()), LinkState.NONE)
                             .setNumber(trace.getNumber())
                             .setUnconfirmed(true))
@@ -136,6 +134,12 @@ public final class ViewerCalls {
                         + Explanations.delivery(trace, ledger.number(slot))
                         + context)
                 .build();
+    }
+
+    /** A site that is cut off has most likely delivered a stored move. Any site may have admitted a stored request, and failed before it could say so. */
+    static boolean mayBeHeld(Change stored, Ledger confirmed, boolean connected) {
+        int slot = confirmed.slotOf(stored.getViewer());
+        return !stored.getGone() && (!connected || slot == Ledger.NONE || confirmed.channel(slot) != stored.getChannel());
     }
 
     private Found find(ViewerRequest request, SiteIndex index) {

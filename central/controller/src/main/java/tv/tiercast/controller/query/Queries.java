@@ -44,7 +44,7 @@ public final class Queries implements QueryHandler {
         switch (query.getKindCase()) {
             case OVERVIEW -> overview(shard, query.getOverview(), reply);
             case STATE -> one(shard, query.getState(), site -> reply.addStates(state(shard, site)));
-            case COPY -> one(shard, query.getCopy(), site -> reply.setCopy(copy(shard, site, query.getWithSeries())));
+            case COPY -> one(shard, query.getCopy(), site -> reply.setCopy(copy(shard, site, query)));
             case DECLARED -> declared(shard, query.getDeclared(), reply);
             case VIEWER -> find(shard, query.getViewer(), reply);
             case DECLARATIONS ->
@@ -224,24 +224,24 @@ public final class Queries implements QueryHandler {
         }
     }
 
-    private static SiteCopy copy(ShardView shard, SiteView site, boolean withSeries) {
-        SiteCopy.Builder copy = ledgerAndLinks(site)
+    private static SiteCopy copy(ShardView shard, SiteView site, Query query) {
+ Ledger ledger = query.getAsStored() ? site.unconfirmedLedger() : site.ledger();
+ SiteCopy.Builder copy = ledgerAndLinks(site, ledger.snapshot())
                 .setState(state(shard, site))
                 .setSiteNowMs(site.siteNowMs())
                 .setDueBudget(site.dueBudget())
-                .addAllRefused(RefusedDemand.of(site.ledger(), site.wallMs()))
-                .addAllSeries(withSeries ? site.series() : List.of());
-        if (site.facts().owner().getEpoch() == 0 && site.facts().viewers() == 0) {
+                .addAllRefused(RefusedDemand.of(ledger, site.wallMs()))
+                .addAllSeries(query.getWithSeries() ? site.series() : List.of());
+        if (ledger.owner().getEpoch() == 0 && ledger.size() == 0) {
             copy.getLedgerBuilder().setBudget(site.dueBudget()); // no other is in force at a site that was never opened
         }
-        if (site.unconfirmedFacts().version() > site.facts().version()) {
-            copy.getLedgerBuilder().addAllUnconfirmed(LedgerDifference.moves(site.ledger(), site.unconfirmedLedger()));
+        if (site.unconfirmedFacts().version() > ledger.version()) {
+            copy.getLedgerBuilder().addAllUnconfirmed(LedgerDifference.moves(ledger, site.unconfirmedLedger()));
         }
         return copy.build();
     }
 
-    private static SiteCopy.Builder ledgerAndLinks(SiteView site) {
-        SiteSnapshot ledger = site.ledger().snapshot();
+    private static SiteCopy.Builder ledgerAndLinks(SiteView site, SiteSnapshot ledger) {
         SiteCopy.Builder copy = SiteCopy.newBuilder().setLedger(ledger);
         boolean fresh = isFresh(site);
         for (int i = 0; i < ledger.getViewerCount(); i++) {
