@@ -54,7 +54,8 @@ class SiteQueriesTest {
         assertThat(copy.getLedger().getUnconfirmedList()).isEmpty();
     }
 
-    @Test void aStoredMoveIsShownAsUnconfirmedAndLeavesNoTraceOnceVoided() throws Exception {
+    @Test
+    void aStoredMoveIsShownAsUnconfirmedAndLeavesNoTraceOnceVoided() throws Exception {
         agent.store(agent.join(21, 15));
         SiteCopy copy = cluster.reply(0, 1, COPY).getCopy();
         assertThat(copy.getLedger().getViewerList()).doesNotContain(21L);

@@ -33,7 +33,6 @@ import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Budget;
-import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.SiteSet;
 
@@ -276,7 +275,10 @@ public final class ConfigCalls {
                 .mapToObj(new ShardQueries(backend).copies()::vouched)
                 .toList();
         return SiteSet.of(copies.stream()
-                .map(Supplier::get).filter(copy -> copy.getLedger().getViewerCount() > 0 || copy.getState().getViewers() > 0).mapToInt(copy -> copy.getState().getSite()));
+                .map(Supplier::get)
+                .filter(copy ->
+                        copy.getLedger().getViewerCount() > 0 || copy.getState().getViewers() > 0)
+                .mapToInt(copy -> copy.getState().getSite()));
     }
 
     private static void requireVersion(long version, Settings settings) {

@@ -28,7 +28,8 @@ final class SiteCopies {
 
     /** For deciding, so it has all that is stored. It waits for a slow leader, and refuses what only a follower has. */
     Supplier<SiteCopy> vouched(int site) {
-        Supplier<ShardQueries.Answer> asked = ask(ofLeaders, site, Query.newBuilder().setAsStored(true));
+        Supplier<ShardQueries.Answer> asked =
+                ask(ofLeaders, site, Query.newBuilder().setAsStored(true));
         return () -> {
             ShardQueries.Answer answer = asked.get();
             if (answer.stale()) {
@@ -41,9 +42,8 @@ final class SiteCopies {
 
     private static Supplier<ShardQueries.Answer> ask(
             SharedAnswers<Query, Supplier<ShardQueries.Answer>> copies, int site, Query.Builder query) {
-        CompletableFuture<Supplier<ShardQueries.Answer>> asked = copies.ask(query.setCopy(site)
-                .setAskOwner(true)
-                .build());
+        CompletableFuture<Supplier<ShardQueries.Answer>> asked =
+                copies.ask(query.setCopy(site).setAskOwner(true).build());
         return () -> {
             ShardQueries.Answer answer = Backend.await(asked).get();
             if (!answer.reply().hasCopy()) {

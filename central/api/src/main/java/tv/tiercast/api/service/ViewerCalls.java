@@ -93,8 +93,10 @@ public final class ViewerCalls {
                 .filter(move -> move.getViewer() == request.getViewer())
                 .findFirst();
         String stored = storedMove.map(Explanations::stored).orElse("");
-        if (storedMove.filter(move -> mayBeHeld(move, ledger, copy.getState().getConnected())).isPresent()) {
-Ledger likely = ledger.amendedBy(List.of(storedMove.get()));
+        if (storedMove
+                .filter(move -> mayBeHeld(move, ledger, copy.getState().getConnected()))
+                .isPresent()) {
+            Ledger likely = ledger.amendedBy(List.of(storedMove.get()));
             return viewer.setPlace(place(index, likely, likely.slotOf(request.getViewer()), LinkState.NONE)
                             .setNumber(trace.getNumber())
                             .setUnconfirmed(true))
@@ -139,7 +141,8 @@ Ledger likely = ledger.amendedBy(List.of(storedMove.get()));
     /** A site that is cut off has most likely delivered a stored move. Any site may have admitted a stored request, and failed before it could say so. */
     static boolean mayBeHeld(Change stored, Ledger confirmed, boolean connected) {
         int slot = confirmed.slotOf(stored.getViewer());
-        return !stored.getGone() && (!connected || slot == Ledger.NONE || confirmed.channel(slot) != stored.getChannel());
+        return !stored.getGone()
+                && (!connected || slot == Ledger.NONE || confirmed.channel(slot) != stored.getChannel());
     }
 
     private Found find(ViewerRequest request, SiteIndex index) {

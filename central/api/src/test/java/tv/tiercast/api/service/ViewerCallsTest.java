@@ -2,28 +2,39 @@ package tv.tiercast.api.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.ledger.Priority;
-import tv.tiercast.protocol.ledger.Change;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.query.ViewerTrace;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
 
 class ViewerCallsTest {
     private static final int HEARD = LinkState.of(LinkState.NO_CEILING, 0);
 
     @Test
     void aStoredRequestMayHaveBeenAdmittedThoughItsSiteSeemsConnected() {
-        Change join = Change.newBuilder().setViewer(1).setChannel(1).setKbps(400).setPriority(Priority.BASIC).setDevice("tv").build();
+        Change join = Change.newBuilder()
+                .setViewer(1)
+                .setChannel(1)
+                .setKbps(400)
+                .setPriority(Priority.BASIC)
+                .setDevice("tv")
+                .build();
         Ledger confirmed = new Ledger(0);
         assertThat(ViewerCalls.mayBeHeld(join, confirmed, true)).isTrue();
 
-        confirmed.apply(SiteRecord.newBuilder().setVersion(1).setBudget(Budgets.of(1000)).addChanges(join).build());
+        confirmed.apply(SiteRecord.newBuilder()
+                .setVersion(1)
+                .setBudget(Budgets.of(1000))
+                .addChanges(join)
+                .build());
         Change raise = join.toBuilder().setKbps(800).build();
-        assertThat(ViewerCalls.mayBeHeld(join.toBuilder().setChannel(2).build(), confirmed, true)).isTrue();
+        assertThat(ViewerCalls.mayBeHeld(join.toBuilder().setChannel(2).build(), confirmed, true))
+                .isTrue();
         assertThat(ViewerCalls.mayBeHeld(raise, confirmed, true)).isFalse();
         assertThat(ViewerCalls.mayBeHeld(raise, confirmed, false)).isTrue();
     }

@@ -225,8 +225,8 @@ public final class Queries implements QueryHandler {
     }
 
     private static SiteCopy copy(ShardView shard, SiteView site, Query query) {
- Ledger ledger = query.getAsStored() ? site.unconfirmedLedger() : site.ledger();
- SiteCopy.Builder copy = ledgerAndLinks(site, ledger.snapshot())
+        Ledger ledger = query.getAsStored() ? site.unconfirmedLedger() : site.ledger();
+        SiteCopy.Builder copy = ledgerAndLinks(site, ledger.snapshot())
                 .setState(state(shard, site))
                 .setSiteNowMs(site.siteNowMs())
                 .setDueBudget(site.dueBudget())
