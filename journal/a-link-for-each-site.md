@@ -37,3 +37,15 @@ So a site machine with 50 owners and 50 standbys pays about a fifth of a core. O
 - A synthetic standby's links were idle. They now say hello for their sites, as a real standby's do.
 - The count in the summary is the controllers' own, read from their metrics, and not the lab's intention.
 - The viewers' sockets were counted by the largest site, so 33,000 viewers at 50 sites shared one or two. A model's review had seen them drop 27,258 datagrams in a storm, which moved the p99 from 0.3 to 1.5 s. They are now counted by all of a route's viewers, later arrivals included.
+
+## A baseline of 0.7.0 for the store
+
+Synthetic sites now time each record from its first sending to its receipt. These are two runs of `uneven-controller-load` with `--sites 1000`, against three controllers of 0.7.0 with two cores each and a virtual disk.
+Each controller had 2,000 links, on loopback. The sites had three other cores, and their own lateness is in the times. Under 0.1% of the controllers' time was stolen, but the rest of the host was busy. Sixteen cores were not to be had, so the full 3,000 sites were not run.
+
+| Seed | Cores before the burst; in it | Records a second in calm; in the burst | A store in calm: p50 / p99, ms | In the burst |
+|---|---|---|---|---|
+| 1 | 3.4; 4.2 | 4,776; 18,848 | 9 / 430 | 61 / 440 |
+| 2 | 3.4; 4.2 | 4,449; 20,984 | 9 / 297 | 49 / 405 |
+
+Calm includes the ten seconds after the burst, which set its p99. Before the burst, the p99 of a second was between 9 and 161 ms.
