@@ -65,6 +65,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
             Loop loop,
             Loop pulses,
             Loop counting,
+            Loop catalogs,
             LaneSettings settings,
             AgentSettings agent,
             Consumer<Topology> topologies) {
@@ -72,7 +73,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         this.platform = platform;
         this.loop = loop;
         clock = new SiteClock(platform, loop);
-        settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings)));
+        settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, catalogs)));
         forwarder = new ForwarderLink(clock, this);
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
         id = platform.randomLong() | 1;
@@ -285,9 +286,9 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
         private long configVersion;
 
-        LinkGroup(SiteSet members, LaneSettings settings) {
+        LinkGroup(SiteSet members, LaneSettings settings, Loop catalogs) {
             this.members = members;
-            controllers = new Controllers(platform.network(), loop, clock, settings::route, this);
+            controllers = new Controllers(platform.network(), loop, catalogs, clock, settings::route, this);
         }
 
         @Override
@@ -295,6 +296,11 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
             if (members.contains(message.getSite())) {
                 sites.get(message.getSite()).run(site -> site.onControllerMessage(from, message));
             }
+        }
+
+        @Override
+        public void prepare(NetworkConfig config) {
+            ladders.prepare(config);
         }
 
         @Override
