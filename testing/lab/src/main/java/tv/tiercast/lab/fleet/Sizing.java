@@ -139,7 +139,7 @@ public record Sizing(
         return options.toArray(String[]::new);
     }
 
-    /** Each link keeps the catalog that it brought, which lists every site. */
+    /** Room for each link's buffers, and for its site's own copies of the catalog. */
     private long linksMb() {
         long links = ownLinks ? (long) sites / hosts * controllers : 0;
         return links * (LINK_BYTES + LINK_BYTES_PER_SITE * sites) / (1 << 20);

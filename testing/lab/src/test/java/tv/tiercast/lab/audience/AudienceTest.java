@@ -1,5 +1,7 @@
 package tv.tiercast.lab.audience;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -46,6 +48,20 @@ class AudienceTest {
         assertThat(summary.at("/request_lag_ms/n").asInt()).isGreaterThan(100);
         assertThat(summary.at("/request_lag_ms/max").asDouble()).isLessThan(1);
         assertThat(summary.at("/is_measurement").asBoolean()).isTrue();
+    }
+
+    @Test
+    void viewersWhoComeLaterCrowdNoSocket() {
+        ToyRun run = new ToyRun("""
+                duration_s: 3
+                sites: {count: 1, viewers: 100, spread: 0}
+                events: [{at_s: 0, do: arrive, share: 44, over_s: 1}]
+                """);
+        run.pass(3);
+
+        assertThat(run.site.watching().stream().collect(groupingBy(member -> member.address, counting())).values())
+                .hasSize(3)
+                .allMatch(viewers -> viewers <= 2_000);
     }
 
     @Test
