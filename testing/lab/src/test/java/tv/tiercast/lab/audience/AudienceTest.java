@@ -59,7 +59,9 @@ class AudienceTest {
                 """);
         run.pass(3);
 
-        assertThat(run.site.watching().stream().collect(groupingBy(member -> member.address, counting())).values())
+        assertThat(run.site.watching().stream()
+                        .collect(groupingBy(member -> member.address, counting()))
+                        .values())
                 .hasSize(3)
                 .allMatch(viewers -> viewers <= 2_000);
     }
