@@ -61,6 +61,7 @@ A killed recorder answered again after 0.9 s at 10 sites, and after 3.2 s at 3,0
 
 - I first began every site as not followed, to be copied at its shard's first look. `RecordedNightTest` then lacked 200 of the first 400 joins, which had come before that look. Only a recorder that starts midway does so now.
 - A follower that failed on a record went on with the next ones, on a wrong ledger, until its copy came. Across a pipe that takes longer, so it now skips the site until then.
-- A recorder that is stopped makes each question of the history wait 5 s for it, until it is replaced after two minutes.
+- A recorder that is stopped makes each question of the history wait 5 s for it, until it is known to be a minute behind. It is replaced after two.
+- A recorder that runs but cannot write raises no alarm, as in 0.7.0. It logs that, and its minutes are gaps. A model that tested this process found that, and no silent gap, doubled event or leftover process.
 - On a machine that stays full, the history falls behind until the spool drops notes. The alarm `history` is raised after a minute. How far it lags after a burst at full size was not measured.
 - `cluster remove` does not wait for the minutes of a controller whose recorder cannot answer at that moment.

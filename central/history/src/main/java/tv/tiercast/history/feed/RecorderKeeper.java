@@ -70,6 +70,10 @@ public final class RecorderKeeper implements AutoCloseable {
             }
         }
 
+        long behindS() {
+            return sentS.get() - readS;
+        }
+
         void end() {
             Optional.ofNullable(recorder).ifPresent(Recording::close);
         }
@@ -115,7 +119,10 @@ public final class RecorderKeeper implements AutoCloseable {
         RelayedMessage.Builder relayed =
                 RelayedMessage.newBuilder().setController(from).setMessage(message.toByteString());
         Run now = run;
-        if (now != null && room && now.spool.offer(FeedNote.newBuilder().setRelayed(relayed))) {
+        if (now != null
+                && room
+                && now.behindS() < BEHIND_AFTER_S
+                && now.spool.offer(FeedNote.newBuilder().setRelayed(relayed))) {
             LockSupport.unpark(feeder);
         } else if (message.hasInquiry()) {
             inquiries.fail(from, message.getCall(), now == null ? DOWN : "its history is too far behind");
@@ -137,7 +144,7 @@ public final class RecorderKeeper implements AutoCloseable {
     /** Why the history is not being recorded in time; empty if it is. */
     public String trouble() {
         Run now = run;
-        long behindS = now == null ? 0 : now.sentS.get() - now.readS;
+        long behindS = now == null ? 0 : now.behindS();
         return failure.isEmpty() && behindS >= BEHIND_AFTER_S ? "its history is " + behindS + " s behind" : failure;
     }
 

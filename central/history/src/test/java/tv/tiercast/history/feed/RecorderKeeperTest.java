@@ -62,6 +62,8 @@ class RecorderKeeperTest {
         tick(60);
         assertThat(keeper.trouble()).isEqualTo("its history is 119 s behind");
         assertThat(sent).isEmpty();
+        keeper.relay(1, inquiry(9));
+        assertThat(nextError(9)).isEqualTo("its history is too far behind");
 
         tick(1);
         assertThat(nextError(7)).isEqualTo("its history's process is down");
