@@ -82,3 +82,8 @@ The history's process is in the totals, but that build's table did not name its 
 3. **Hosts set much of the tail, but not all.** Without starved site machines the limit's p99 is 23 ms and the requests' 733, which is 32 times as much.
 4. **A cut is as slow as before.** One lane plans 50 sites in turn, and the median request of that second waits 0.5 s, probably behind the telling.
 5. **A start still drops reports:** 590,000 datagrams, against 2.1 million.
+
+## The next questions
+
+3. What does `restarts` do at full size with one commit, now that a restarted controller also starts a second process and touches its heap?
+4. Can two million viewers be served with a link for each site if there are fewer sites, and does the catalog's new way let 3,000 start?
