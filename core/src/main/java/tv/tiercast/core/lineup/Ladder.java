@@ -110,12 +110,12 @@ public final class Ladder {
      * The catalog's ladder, as one site has it. No device plays a tier that is unavailable there, so its lowest is the lowest that
      * shows anything. One that has none left keeps its lowest, with the worst score, for a picture as soon as that is back.
      */
-    Ladder(Ladder whole, SiteTiers site, Charges charges) {
+    Ladder(Ladder whole, SiteTiers site, Charges charges, int shape) {
         this.config = whole.config;
         this.number = whole.number;
         this.addresses = whole.addresses;
         this.sources = whole.sources;
-        this.shape = number;
+        this.shape = shape;
         this.lossEventsConstant = whole.lossEventsConstant;
         this.kbps = whole.kbps;
         this.costs =
@@ -158,7 +158,7 @@ public final class Ladder {
         return number;
     }
 
-    /** Equal for a lineup's ladders that have the same rates and scores. It is the channel number of one of them. */
+    /** A lineup's ladders share it only if they have the same rates and scores. It is no higher than a channel's number can be. */
     public int shape() {
         return shape;
     }

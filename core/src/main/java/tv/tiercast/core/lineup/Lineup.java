@@ -1,5 +1,8 @@
 package tv.tiercast.core.lineup;
 
+import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -40,8 +43,8 @@ public final class Lineup {
     private final int parkingRanks;
     private final List<Ladder> ladders;
     private final @Nullable Ladder[] byNumber;
-    private final Map<String, Ladder> byName = new HashMap<>();
-    private final Map<String, Integer> deviceByName = new HashMap<>();
+    private final Map<String, Ladder> byName;
+    private final Map<String, Integer> deviceByName;
     private final Map<Class<?>, Object> caches = new ConcurrentHashMap<>();
 
     /** The operator's own lineup. A site's may lack the tiers with invented addresses, and may have a holdover or tiers of its own. */
@@ -57,19 +60,10 @@ public final class Lineup {
     private final boolean hasInventedAddresses;
 
     private Lineup(NetworkConfig config, @Nullable Lineup whole, boolean realOnly, Holdover holdover) {
-        this(config, whole, realOnly, holdover, null, SiteTiers.getDefaultInstance());
-    }
-
-    /** @param plain the same lineup without {@code tiers}, whose scores need not be worked out again */
-    private Lineup(
-            NetworkConfig config,
-            @Nullable Lineup whole,
-            boolean realOnly,
-            Holdover holdover,
-            @Nullable Lineup plain,
-            SiteTiers tiers) {
-        this.tiers = tiers;
-        this.charges = Charges.NONE.updatedTo(tiers);
+        this.tiers = SiteTiers.getDefaultInstance();
+        this.charges = Charges.NONE;
+        this.byName = new HashMap<>();
+        this.deviceByName = new HashMap<>();
         this.config = config;
         this.catalog = whole == null ? this : whole;
         this.realOnly = realOnly;
@@ -80,7 +74,7 @@ public final class Lineup {
                 .build(CacheLoader.from(held -> new Lineup(Holdovers.addedTo(config, held), catalog, false, held)));
         byTiers = CacheBuilder.newBuilder()
                 .maximumSize(KNOWN_SITE_TIERS)
-                .build(CacheLoader.from(own -> new Lineup(config, catalog, realOnly, holdover, this, own)));
+                .build(CacheLoader.from(own -> new Lineup(this, own)));
         // Items of two versions were never checked together. They may share a name, or lack a score for each other.
         boolean mixed = !holdover.equals(Holdover.getDefaultInstance());
         hasInventedAddresses = !InventedAddresses.of(config).namesByChannel().isEmpty();
@@ -104,11 +98,8 @@ public final class Lineup {
                     channel.getNumber() >= 1 && channel.getNumber() <= Ledger.MAX_CHANNEL,
                     "channel " + channel.getName() + " needs a number from 1 to " + Ledger.MAX_CHANNEL);
             FavouredChannels.check(channel.getPriority());
-            Ladder scored = plain == null ? null : plain.ladder(channel.getNumber());
-            Ladder ladder = scored != null
-                    ? new Ladder(scored, tiers, charges)
-                    : new Ladder(
-                            channel, config.getDevicesList(), config.getPolicy().getLossEventsConstant(), mixed);
+            Ladder ladder = new Ladder(
+                    channel, config.getDevicesList(), config.getPolicy().getLossEventsConstant(), mixed);
             compiled.add(new Ladder(ladder, byContents.computeIfAbsent(ladder.contents(), contents -> ladder)));
         }
         this.ladders = List.copyOf(compiled);
@@ -121,6 +112,56 @@ public final class Lineup {
                     "channel " + ladder.name() + " is defined twice");
             byNumber[ladder.number()] = ladder;
         }
+    }
+
+    /**
+     * A lineup as one site has it. Each bridge measures its own charges, so there may be as many as there are sites. This
+     * therefore shares all but the ladders that the site's tiers name, and takes microseconds.
+     */
+    private Lineup(Lineup plain, SiteTiers tiers) {
+        this.tiers = tiers;
+        charges = Charges.NONE.updatedTo(tiers);
+        config = plain.config;
+        catalog = plain.catalog;
+        realOnly = plain.realOnly;
+        holdover = plain.holdover;
+        realPart = plain.realPart;
+        byHoldover = plain.byHoldover;
+        byTiers = plain.byTiers;
+        hasInventedAddresses = plain.hasInventedAddresses;
+        parkingRanks = plain.parkingRanks;
+        portRates = plain.portRates;
+        byName = plain.byName;
+        deviceByName = plain.deviceByName;
+        byNumber = plain.byNumber.clone();
+
+        IntSet named = channelsIn(tiers);
+        BitSet shapes = new BitSet();
+        for (Ladder ladder : plain.ladders) {
+            if (!named.contains(ladder.number())) {
+                shapes.set(ladder.shape());
+            }
+        }
+        Ladder[] own = plain.ladders.toArray(Ladder[]::new);
+        int shape = 0;
+        for (int i = 0; i < own.length; i++) {
+            if (named.contains(own[i].number())) {
+                shape = shapes.nextClearBit(shape + 1);
+                own[i] = new Ladder(own[i], tiers, charges, shape);
+                byNumber[own[i].number()] = own[i];
+            }
+        }
+        ladders = List.of(own);
+    }
+
+    private static IntSet channelsIn(SiteTiers tiers) {
+        IntSet channels = new IntOpenHashSet();
+        tiers.getDeadList().forEach(tier -> channels.add(tier.getChannel()));
+        tiers.getDisabledList().forEach(tier -> channels.add(tier.getChannel()));
+        tiers.getChargesList().forEach(tier -> channels.add(tier.getChannel()));
+        tiers.getFavouredList().forEach(channel -> channels.add(channel.getChannel()));
+        tiers.getReservedList().forEach(tier -> channels.add(tier.getChannel()));
+        return channels;
     }
 
     /** Compiles a configuration, whose sites play no part. Throws {@link BadInputException} for a wrong one. */
@@ -215,7 +256,8 @@ public final class Lineup {
     }
 
     public @Nullable Ladder ladder(String name) {
-        return byName.get(name);
+        Ladder plain = byName.get(name);
+        return plain == null ? null : byNumber[plain.number()];
     }
 
     public boolean hasTierFor(int channel, String device) {

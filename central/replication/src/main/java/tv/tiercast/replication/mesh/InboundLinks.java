@@ -121,7 +121,7 @@ final class InboundLinks implements LinkHandler {
         } else if (message.hasProbe()) {
             prober.onProbe(caller.getFrom(), message.getProbe(), loop.nowNanos() / 1_000);
         } else if (message.hasFetchDirectory()) {
-            link.send(handler.noticeWithDirectory(message.getFetchDirectory()).toByteArray());
+            handler.onFetch(link, message.getFetchDirectory());
         } else if (caller.getCluster() != 0) {
             handler.onMessage(caller.getFrom(), message);
         }

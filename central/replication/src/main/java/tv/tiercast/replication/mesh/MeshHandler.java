@@ -35,6 +35,6 @@ public interface MeshHandler {
     /** What to tell those who dial this node. */
     Notice notice();
 
-    /** The answer to a fetch by a peer whose settings have this digest. */
-    Notice noticeWithDirectory(ByteString knownSettings);
+    /** A peer whose settings have this digest wants the directory. It is called on the loop that reads pulses. */
+    void onFetch(Link link, ByteString knownSettings);
 }

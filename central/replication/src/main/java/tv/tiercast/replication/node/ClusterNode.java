@@ -581,12 +581,11 @@ public final class ClusterNode implements Cluster {
         }
 
         @Override
-        public Notice noticeWithDirectory(ByteString knownSettings) {
-            DirectoryState directory = roster.stateFor(knownSettings);
-            return notice().toBuilder()
-                    .setDirectoryVersion(directory.getVersion())
-                    .setDirectory(directory)
-                    .build();
+        public void onFetch(Link link, ByteString knownSettings) {
+            loop().execute(() -> link.send(notice().toBuilder()
+                    .setDirectory(roster.stateFor(knownSettings))
+                    .build()
+                    .toByteArray()));
         }
 
         @Override

@@ -53,7 +53,7 @@ final class Roster {
     private volatile long recoveryMark;
     private @Nullable Long fetchedMs;
 
-    /** The newest first. They are replaced together with the state, under the lock. */
+    /** The newest first. Only the control loop uses them. */
     private List<Document> recentSettings = List.of(Document.EMPTY);
 
     Roster(int self) {
@@ -119,7 +119,7 @@ final class Roster {
                 .toList();
     }
 
-    synchronized void adopt(DirectoryState newer) {
+    void adopt(DirectoryState newer) {
         if (!newer.getSettings().equals(state.getSettings())) {
             recentSettings = Stream.concat(Stream.of(new Document(newer.getSettings())), recentSettings.stream())
                     .limit(KEPT_SETTINGS)
@@ -193,17 +193,11 @@ final class Roster {
 
     /** The directory for a peer whose settings have this digest. */
     DirectoryState stateFor(ByteString digest) {
-        DirectoryState now;
-        List<Document> recent;
-        synchronized (this) {
-            now = state;
-            recent = recentSettings;
-        }
-        return recent.stream()
+        return recentSettings.stream()
                 .filter(known -> !known.bytes().isEmpty() && known.digest().equals(digest))
                 .findFirst()
-                .map(base -> SettingsDifferences.shortened(now, recent.get(0), base))
-                .orElse(now);
+                .map(base -> SettingsDifferences.shortened(state, recentSettings.get(0), base))
+                .orElse(state);
     }
 
     /** The answer to a fetch, made whole. It is empty if the settings that the fetch named are no longer kept. */

@@ -1,5 +1,7 @@
 package tv.tiercast.runtime.real;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.google.common.base.Suppliers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -69,6 +71,7 @@ final class RealNetwork implements Network {
     public Listener listen(Address address, Supplier<Loop> loops, LinkHandler handler) {
         Tls contexts = requireTls();
         Lobby strangers = lobby();
+        Map<Loop, HandshakeQueue> queues = new HashMap<>(); // only the accepting loop uses the map
         // A plain Bootstrap hands us each accepted channel, so that the caller can choose its loop.
         ChannelFuture bind = new Bootstrap()
                 .group(acceptLoop.get().netty())
@@ -77,7 +80,7 @@ final class RealNetwork implements Network {
                 .option(ChannelOption.SO_RCVBUF, Transport.LINK_RECEIVE_BYTES)
                 .handler(new Acceptor(channel -> {
                     RealLoop loop = (RealLoop) loops.get();
-                    FirstBytes caller = new FirstBytes(channel);
+                    FirstBytes caller = new FirstBytes(channel, queues.computeIfAbsent(loop, HandshakeQueue::new));
                     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                     channel.config().setOption(ChannelOption.IP_TOS, Transport.CONTROL_TOS);
                     SslHandler secured = contexts.server(channel.alloc());
