@@ -20,7 +20,11 @@ class SiteLineupTest {
         network.getChannelsBuilderList().forEach(channel -> channel.setComplexity(1));
         catalog = Lineup.of(network.build());
         Budget.Builder budget = Budget.newBuilder();
-        budget.getTiersBuilder().addChargesBuilder().setChannel(1).setKbps(2_500).setChargedKbps(3_100);
+        budget.getTiersBuilder()
+                .addChargesBuilder()
+                .setChannel(1)
+                .setKbps(2_500)
+                .setChargedKbps(3_100);
         budget.getTiersBuilder().addDeadBuilder().setChannel(2).setKbps(800);
         budget.getTiersBuilder().addDisabledBuilder().setChannel(3).setKbps(1_500);
         budget.getTiersBuilder().addFavouredBuilder().setChannel(4).setPriority(Priority.CRITICAL);

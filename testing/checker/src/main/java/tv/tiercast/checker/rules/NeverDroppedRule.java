@@ -29,11 +29,7 @@ final class NeverDroppedRule implements PromiseRule {
     @Override
     public void onCommit(Commit commit) {
         for (Commit.Placement move : commit.placements()) {
-            // A standby's fallback drops a leave that was only stored, so that viewer has never left.
-            boolean stayed = commit.kind() == Commit.Kind.OPENING
-                    && move.viewer().place().isParked();
             if (commit.kind().isOneRecord()
-                    && !stayed
                     && !move.from().isMember()
                     && move.to().isParked()) {
                 site.report(NEVER_DROPPED, move.viewer(), commit.acceptedUs(), "its join was admitted to the slate");
