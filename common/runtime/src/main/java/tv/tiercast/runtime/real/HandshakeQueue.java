@@ -11,9 +11,12 @@ import tv.tiercast.runtime.Loop;
  * goes first, since it has the most time left. It belongs to the loop.
  */
 final class HandshakeQueue {
+    private static final long LONGEST_SHARE_NANOS = 100_000_000;
+
     private final Loop loop;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     private boolean due;
+    private long scheduledNanos;
 
     HandshakeQueue(Loop loop) {
         this.loop = loop;
@@ -32,6 +35,7 @@ final class HandshakeQueue {
     private void scheduleNext() {
         if (!due && !waiting.isEmpty()) {
             due = true;
+            scheduledNanos = loop.nowNanos();
             // A timer waits for the next turn, whereas a plain task would run in this one.
             loop.schedule(0, NANOSECONDS, this::beginNext);
         }
@@ -39,10 +43,14 @@ final class HandshakeQueue {
 
     private void beginNext() {
         due = false;
-        Runnable newest = waiting.pollLast();
-        if (newest != null) {
-            newest.run();
-        }
+        long nowNanos = loop.nowNanos();
+        long untilNanos = nowNanos + Math.min(LONGEST_SHARE_NANOS, nowNanos - scheduledNanos);
+        do {
+            Runnable newest = waiting.pollLast();
+            if (newest != null) {
+                newest.run();
+            }
+        } while (!waiting.isEmpty() && loop.nowNanos() < untilNanos);
         scheduleNext();
     }
 }
