@@ -11,9 +11,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -71,7 +69,6 @@ final class RealNetwork implements Network {
     public Listener listen(Address address, Supplier<Loop> loops, LinkHandler handler) {
         Tls contexts = requireTls();
         Lobby strangers = lobby();
-        Map<Loop, HandshakeQueue> queues = new HashMap<>(); // only the accepting loop uses the map
         // A plain Bootstrap hands us each accepted channel, so that the caller can choose its loop.
         ChannelFuture bind = new Bootstrap()
                 .group(acceptLoop.get().netty())
@@ -80,7 +77,7 @@ final class RealNetwork implements Network {
                 .option(ChannelOption.SO_RCVBUF, Transport.LINK_RECEIVE_BYTES)
                 .handler(new Acceptor(channel -> {
                     RealLoop loop = (RealLoop) loops.get();
-                    FirstBytes caller = new FirstBytes(channel, queues.computeIfAbsent(loop, HandshakeQueue::new));
+                    FirstBytes caller = new FirstBytes(channel);
                     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                     channel.config().setOption(ChannelOption.IP_TOS, Transport.CONTROL_TOS);
                     SslHandler secured = contexts.server(channel.alloc());

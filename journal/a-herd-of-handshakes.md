@@ -1,0 +1,16 @@
+# Beginning handshakes in turn did not help a herd
+
+A model that tested 0.7.0 saw cold controllers throw their handshakes away. With 750 links on each one's single core, all advanced together, and many were closed after 5 s, half done.
+
+We held each caller's first bytes, and had the loop begin the handshakes in turn, the newest first. That needs no slots, which a silent stranger could have filled. Commit `83c1eda5` has the code.
+
+These are single runs with three controllers of one core each, 750 links for each, and data in memory. The first row lost about a tenth of its CPU to the host. The last ran on a quieter host than the second.
+
+| Handshakes begun in a turn of the loop | Served after a first start, s | After a restart of all, s | Dials in the latter |
+|---|---|---|---|
+| One | 34 | 48 | 9,085 |
+| As many as fit in the time that the rest of the turn took | 30 | Over 60 | 9,739 |
+| **All, as before** | 17 | 39 | 10,534 |
+
+It saved at most a seventh of the dials, and no run was served sooner, so it was taken out. We had guessed that wasted handshakes were the cost. But these controllers still used over 0.9 of their core once every link was up, so they had little to spare in any order.
+We did not profile that, and did not try owners first or a back-off with jitter. The goal of 30 s after a restart of all is still missed.
