@@ -275,6 +275,7 @@ Read these first. They shaped the product most.
 - [comparison-runs](comparison-runs.md): The full comparison with the alternatives, on synthetic and recorded links.
 - [review](review.md): A newcomer's run and a design review.
 - [findings-of-0.4.0](findings-of-0.4.0.md): The wrong answers that were known when 0.4.0 was released.
+- [published-for-0.7.0](published-for-0.7.0.md): The figures of speed that the manual of 0.7.0 gave.
 - [published-for-0.5.0](published-for-0.5.0.md): The figures that the manual of 0.5.0 gave.
 
 ## Designs behind the corrections of 0.7.0

@@ -87,3 +87,49 @@ The history's process is in the totals, but that build's table did not name its 
 
 3. What does `restarts` do at full size with one commit, now that a restarted controller also starts a second process and touches its heap?
 4. Can two million viewers be served with a link for each site if there are fewer sites, and does the catalog's new way let 3,000 start?
+
+These ran on `362311c7`, on other machines of the same sizes, once each.
+
+## `restarts`, with 120 shared links
+
+**One controller lost 42 to 70% of its cores to its host all through this run** (seed 48127). So each fault of another left a majority that needed the starved one, and the limit itself was 87 ms at p99. We kept the run, since nothing is left out, but it cannot be compared with 0.7.0's.
+
+| p50 / p99, ms | The limit | The wait |
+|---|---|---|
+| All requests | 18 / 87 | 367 / 13,238 |
+| Before the first fault | | 63 to 69 / 167 to 179 |
+| A link's cut | 1.1 / 27 | 8.8 / 64 |
+| An operator's cut | 18 / 87 | 1,294 / 3,015. One of six ended before it was fitted. |
+| Refused as cut off; for overload | 0; 0 | 49,814; 1 |
+| `priority` findings | 0 | 3, of which two fell while the first audience joined. None is traced. |
+| A restarted controller is ready, s | 1 | 13, 33, 36 and, on the starved machine, 55 |
+| Judging the run, s | | 20 |
+
+| When the site machines had finished | Half | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| The first audience, s | 40 | 54 | 67 | It and two controllers lost about a quarter to their hosts. |
+| Six links' storms, ms | 7 to 10 | 16 to 31 | 29 to 145 | It lost 32 to 58% to its host. |
+| Six operator's storms, ms | 252 to 3,000 | 366 to 3,000 | 419 to 3,000 | All waited for the controllers. |
+
+Under faults the mean controller computed for 2.9 cores, was in the kernel for 1.5 and idle for 1.4, and lost 2.0. Shards took 1.1 and compilers 0.8. A site machine was half idle.
+The first restarted controller voted after 7 s, but served its shards only after 21 to 26 s. The next kill came before that, and the sites were then cut off. **A restart that takes longer than the time between two faults makes them one double fault.**
+
+## 1,000 sites of 2,000 viewers, with a link for each
+
+With 2,000 links to each controller the fleet does start (seed 91573), and then collapses under the first audience. It had 1.88 million viewers after 100 s, admitted next to nobody in the next 40 s, and refused 180,000 requests. Leaders changed 20 times or more with no fault, and we stopped it.
+
+| At a controller, in that state | |
+|---|---|
+| TCP segments a second: in; out | 50,000 to 77,000; 56,000 to 91,000 |
+| Probes a second: in; answered | 13,000 to 27,000; 5,000 to 25,000 |
+| The tunnel's thread, of one core | 81 to 95% |
+| Idle; stolen | 18 to 44%; 6 to 29% |
+
+The controllers' own messages share that tunnel, so they lose touch with each other too. We did not try 3,000 sites on this build, since a third of that had failed.
+
+## What stands in the way
+
+1. **Packets for each link.** These controllers pass about 100,000 packets a second in each direction. Even 2,000 links exceed that under load. Datagrams, liveness by work, and timers that back off are the cure.
+2. **Restarts of 13 s and more,** which are spent on ledgers and compilers.
+3. **The shards' threads in a burst.**
+4. **One lane for 50 sites in a storm, and cold sites at a start.**
