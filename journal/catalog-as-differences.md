@@ -64,5 +64,20 @@ These are single runs of the same scripts on six cores of a shared machine, with
 |---|---|---|
 | 375 sites: MB for a change; the slowest budget after each of three, in ms | 190; 1,242, 1,241, 1,216 | 2 to 3; 334, 171, 197 |
 | 4,000 channels on 10 Mbit/s: MB for a change; five budgets, in ms | 5.8; four `pending` | 0.1 with all other traffic; 54 to 155 |
-| The same: the slowest of a link's cuts, in ms | 2,574 | 75 |
-| An override: kB written by a controller | 5,400 | 6 |
+| The same: the slowest of a link's cuts, in ms | 2,574 | 75; with cheap lineups, 18 |
+| Five overrides a second: kB that a controller wrote for each; its one core's use; the calls' median and slowest, in ms | 5,400; 0.9; 342, 1,662 | 6; 0.7; 170, 284 |
+
+The host stole under 1% of all cores in those runs, and 1.5% in the one with 18 ms.
+A worse run had every node on three cores, and a profiler. There an override wrote 48 kB, and the slowest call took 8.9 s.
+
+## A site's own lineup
+
+A disabled tier, or a charge that a bridge has measured, gives a site its own variant of the lineup. Making one compiled every ladder again, on the lane, and a cache of 256 thrashed beyond that many sites.
+The tester proposed that each site keep its variant. That would keep 128 kB of planning tables for each site in every reader. A variant now shares every ladder that its tiers do not name, so a miss is cheap.
+At 400 short sites with their own charges, the history took 0.01 to 0.08 cores, where the tester saw 0.32 to 0.47. The history also moved to its own process between those runs.
+
+## What is left
+
+- **An override still costs CPU by the size of all the settings.** Each controller takes about five digests of 1.3 MB, which were 72% of that profile. One takes 0.9 ms once it is fully compiled, and 9 ms under the quick compiler alone. Two of the five serve a fetch that a keeper does not need, since its log is about to bring the same.
+- **An agent still sends its forwarder the whole catalog**, in turn, since a forwarder of 0.7.0 must go on reading it. That link is local.
+- **A new link to a controller is still dear**, but for [other reasons](a-herd-of-handshakes.md) than the catalog.
