@@ -67,7 +67,7 @@ These are single runs of the same scripts on six cores of a shared machine, with
 | The same: the slowest of a link's cuts, in ms | 2,574 | 75; with cheap lineups, 18 |
 | Five overrides a second: kB that a controller wrote for each; its one core's use; the calls' median and slowest, in ms | 5,400; 0.9; 342, 1,662 | 6; 0.7; 170, 284 |
 
-The host stole under 1% of all cores in those runs, and 1.5% in the one with 18 ms.
+The host stole under 1% of all cores in those runs, and at most 1.5% in the one with 18 ms.
 A worse run had every node on three cores, and a profiler. There an override wrote 48 kB, and the slowest call took 8.9 s.
 
 ## A site's own lineup
