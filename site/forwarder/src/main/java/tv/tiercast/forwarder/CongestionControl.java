@@ -141,7 +141,7 @@ final class CongestionControl {
         if (loadKbps == 0) {
             giveUp(tried.share(), nowUs); // a spoiled picture is better than none for anybody
         } else if (gauge.covers(window)) {
-            double share = gauge.share(window);
+            double share = gauge.share(window, tried);
             SharedLoss left = gauge.find(true);
             long roomKbps = tried.curingLoadKbps(loadKbps, share);
             if (left != null && share > 2 * tried.share()) {

@@ -1,5 +1,7 @@
 package tv.tiercast.forwarder;
 
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
@@ -87,7 +89,17 @@ final class CongestionGauge {
 
     /** As {@link SharedLoss#share}, of a window that is covered. */
     double share(Window window) {
-        return sum(last(window.ticks())).share();
+        return Tallies.of(last(window.ticks())).sum().share();
+    }
+
+    /**
+     * The same, to be compared with an earlier loss. A cut that lowers just the channels with bad feeds lessens the site's loss,
+     * but not theirs, and that is no gain.
+     */
+    double share(Window window, SharedLoss earlier) {
+        Tallies now = Tallies.of(last(window.ticks()));
+        double share = now.sum().share();
+        return Math.max(share, earlier.share() * Math.min(1, now.partLeftOf(earlier)));
     }
 
     /** @param expected the link is likely to overflow, so a moment's loss is proof, even at a site with one channel */
@@ -106,11 +118,11 @@ final class CongestionGauge {
         List<Tick> span = last(window.ticks());
         for (int from = span.size() - window.partTicks; from >= 0; from -= window.partTicks) {
             List<Tick> part = span.subList(from, from + window.partTicks);
-            if (part.stream().noneMatch(Tick::lossy) || sum(part).share() < LEAST_SHARE) {
+            if (part.stream().noneMatch(Tick::lossy) || Tallies.of(part).sum().share() < LEAST_SHARE) {
                 return null;
             }
         }
-        Sum whole = sum(span);
+        Sum whole = Tallies.of(span).sum();
         int leastChannels = expected && whole.channels == 1 ? 1 : Math.max(2, whole.channels / ONE_CHANNEL_IN);
         // The loss may have begun anywhere in the first part, so that is not measured.
         Arrivals before = span.get(window.partTicks - 1).arrivals;
@@ -119,14 +131,15 @@ final class CongestionGauge {
             return null;
         }
         List<Tick> measured = span.subList(window.partTicks, span.size());
-        double share = sum(measured).share();
+        Tallies tallies = Tallies.of(measured);
+        double share = tallies.sum().share();
         long loadKbps = measured.stream().mapToLong(Tick::loadKbps).max().orElseThrow();
         // The bytes include other senders', and bare MPEG-TS undercounts heavy loss. So each figure can only be too
         // high.
         long arrivedKbps =
                 Math.max(newest().totalBytes() - before.totalBytes(), leastBytes(measured)) * 8_000 / elapsedUs;
         return new SharedLoss(
-                window, share, whole.lost, loadKbps, Math.min(arrivedKbps, (long) (loadKbps * (1 - share))));
+                window, share, tallies.shares(), whole.lost, loadKbps, Math.min(arrivedKbps, (long) (loadKbps * (1 - share))));
     }
 
     /** The switch's counters stand still while its rules are being mended. */
@@ -145,31 +158,58 @@ final class CongestionGauge {
         return ticks.subList(ticks.size() - count, ticks.size());
     }
 
-    /** Of several channels, the one that lost most is left out, since its feed may be bad. */
-    private static Sum sum(List<Tick> span) {
-        Int2LongOpenHashMap sent = new Int2LongOpenHashMap();
-        Int2LongOpenHashMap lost = new Int2LongOpenHashMap();
-        for (Tick tick : span) {
-            for (Arrivals.Count group : tick.arrivals.groups()) {
-                sent.addTo(group.channel(), group.sent());
-                if (group.lost() > 0) {
-                    lost.addTo(group.channel(), group.lost());
+    /** Packets, by channel. Only the channels that have lost some are in {@code lost}. */
+    private record Tallies(Int2LongMap sent, Int2LongMap lost) {
+        static Tallies of(List<Tick> span) {
+            Int2LongOpenHashMap sent = new Int2LongOpenHashMap();
+            Int2LongOpenHashMap lost = new Int2LongOpenHashMap();
+            for (Tick tick : span) {
+                for (Arrivals.Count group : tick.arrivals.groups()) {
+                    sent.addTo(group.channel(), group.sent());
+                    if (group.lost() > 0) {
+                        lost.addTo(group.channel(), group.lost());
+                    }
                 }
             }
+            return new Tallies(sent, lost);
         }
-        int channels = sent.size();
-        int lossyChannels = lost.size();
-        if (channels > 1 && lossyChannels > 0) {
-            int worst = Collections.max(
-                            lost.int2LongEntrySet(), Comparator.comparingLong(Int2LongMap.Entry::getLongValue))
-                    .getIntKey();
-            sent.remove(worst);
-            lost.remove(worst);
+
+        /** Of several channels, the one that lost most is left out, since its feed may be bad. */
+        Sum sum() {
+            long allSent = sent.values().longStream().sum();
+            long allLost = lost.values().longStream().sum();
+            if (sent.size() > 1 && !lost.isEmpty()) {
+                int worst = Collections.max(
+                                lost.int2LongEntrySet(), Comparator.comparingLong(Int2LongMap.Entry::getLongValue))
+                        .getIntKey();
+                allSent -= sent.get(worst);
+                allLost -= lost.get(worst);
+            }
+            return new Sum(sent.size(), lost.size(), allSent, allLost);
         }
-        return new Sum(
-                channels,
-                lossyChannels,
-                sent.values().longStream().sum(),
-                lost.values().longStream().sum());
+
+        /** This loss over what these packets would have lost at their channels' earlier shares; 0 if that is nothing. */
+        double partLeftOf(SharedLoss earlier) {
+            Int2LongMap unchanged = new Int2LongOpenHashMap();
+            for (int channel : sent.keySet()) {
+                double share = earlier.shareByChannel().getOrDefault(channel, earlier.share());
+                if (share * sent.get(channel) >= 1) {
+                    unchanged.put(channel, Math.round(share * sent.get(channel)));
+                }
+            }
+            if (unchanged.size() > 1) {
+                return (double) sum().lost / new Tallies(sent, unchanged).sum().lost;
+            }
+            return unchanged.keySet()
+                    .intStream()
+                    .mapToDouble(only -> (double) lost.get(only) / unchanged.get(only))
+                    .sum();
+        }
+
+        Int2DoubleMap shares() {
+            Int2DoubleMap shares = new Int2DoubleOpenHashMap();
+            sent.forEach((channel, packets) -> shares.put(channel, (double) lost.get(channel) / Math.max(1, packets)));
+            return shares;
+        }
     }
 }

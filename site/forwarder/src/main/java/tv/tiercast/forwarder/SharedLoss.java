@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import tv.tiercast.forwarder.CongestionGauge.Window;
 import tv.tiercast.protocol.ts.PacketReader;
 
@@ -9,7 +10,8 @@ import tv.tiercast.protocol.ts.PacketReader;
  * @param share of the packets, without those of the channel that lost most
  * @param throughKbps what the link has carried of the site's groups
  */
-record SharedLoss(Window window, double share, long lostPackets, long loadKbps, long throughKbps) {
+record SharedLoss(
+        Window window, double share, Int2DoubleMap shareByChannel, long lostPackets, long loadKbps, long throughKbps) {
     /** With fewer lost datagrams, chance could pass for a cure. */
     private static final int TELLING = 30;
 
@@ -48,7 +50,7 @@ record SharedLoss(Window window, double share, long lostPackets, long loadKbps, 
     }
 
     SharedLoss through(long kbps) {
-        return new SharedLoss(window, share, lostPackets, loadKbps, kbps);
+        return new SharedLoss(window, share, shareByChannel, lostPackets, loadKbps, kbps);
     }
 
     private double lostDatagrams() {

@@ -29,6 +29,7 @@ class CongestionControlTest {
         long otherKbps;
         int drainTicks;
         boolean cutOff;
+        boolean lowersInTurn;
         boolean countsBytes = true;
         long loadKbps;
         long totalBytes;
@@ -75,7 +76,7 @@ class CongestionControlTest {
             double carried = Math.min(1, linkShare * needKbps / (offeredKbps + otherKbps));
             List<Arrivals.Count> counts = new ArrayList<>();
             for (int channel = 1; channel <= channels; channel++) {
-                int sent = (int) (offeredKbps / KBPS_PER_DATAGRAM_A_TICK / channels + random.nextDouble());
+                int sent = (int) (kbpsOf(channel, offeredKbps) / KBPS_PER_DATAGRAM_A_TICK + random.nextDouble());
                 double passes = carried * (1 - feedLoss.applyAsDouble(channel));
                 long lost = random.doubles(sent).filter(die -> die >= passes).count();
                 totalBytes += 1_316 * (sent - lost);
@@ -83,6 +84,14 @@ class CongestionControlTest {
             }
             lossyTicks += counts.stream().anyMatch(count -> count.lost() > 0) ? 1 : 0;
             return new Arrivals(countsBytes ? totalBytes : 0, nowUs, drainTicks * TICK_US, counts);
+        }
+
+        /** In turn, each channel falls to a quarter before the next gives anything, as with different priorities. */
+        private double kbpsOf(int channel, long offeredKbps) {
+            if (!lowersInTurn || 4 * offeredKbps < needKbps) {
+                return (double) offeredKbps / channels;
+            }
+            return Math.max(500, Math.min(2_000, 2_000 - (needKbps - offeredKbps) + 1_500L * (channel - 1)));
         }
 
         private static List<Long> last(List<Long> all, int count) {
@@ -164,6 +173,22 @@ class CongestionControlTest {
 
             assertThat(site.lowTicks).as("seed %d", seed).isLessThan(600);
             assertThat(site.cuts).as("seed %d", seed).isLessThanOrEqualTo(4);
+            assertThat(site.loadKbps).as("seed %d", seed).isEqualTo(site.needKbps);
+        }
+    }
+
+    /** The cut lowers just those channels, so the site's loss falls though theirs does not. */
+    @ParameterizedTest
+    @CsvSource({"8, 2, 0.1", "8, 2, 0.3", "20, 2, 0.2", "20, 4, 0.1", "40, 5, 0.3"})
+    void norDoBadFeedsOfTheChannelsThatGiveWayFirst(int channels, int bad, double share) {
+        for (long seed = 1; seed <= 5; seed++) {
+            Site site = new Site(channels, seed);
+            site.lowersInTurn = true;
+            site.feedLoss = channel -> channel <= bad ? share : 0;
+
+            site.run(500);
+
+            assertThat(site.lowTicks).as("seed %d", seed).isLessThan(600);
             assertThat(site.loadKbps).as("seed %d", seed).isEqualTo(site.needKbps);
         }
     }

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.query.ViewerTrace;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.vitals.ViewerDamage;
 
 class ViewerCallsTest {
     private static final int HEARD = LinkState.of(LinkState.NO_CEILING, 0);
@@ -35,6 +36,16 @@ class ViewerCallsTest {
                 .isEmpty();
         trace.addEventsBuilder().setVersion(2).setWallMs(3_000);
         assertThat(Explanations.delivery(trace.build(), 2)).contains("has not been told");
+    }
+
+    @Test
+    void damageIsToldAsGoingOnOnlyWhileItDoes() {
+        ViewerDamage.Builder damage = ViewerDamage.newBuilder();
+        assertThat(Explanations.damage(damage.build())).isEmpty();
+        assertThat(Explanations.damage(damage.setSeconds(7).setAgoS(1).build()))
+                .startsWith(" Its picture is damaged, and has been for 7 s in all: packets were lost before");
+        assertThat(Explanations.damage(damage.setAgoS(2).build()))
+                .startsWith(" Its picture was damaged for 7 s in all, last 2 s ago: packets were lost before");
     }
 
     private static ViewerTrace.Builder joinedAt(long wallMs) {

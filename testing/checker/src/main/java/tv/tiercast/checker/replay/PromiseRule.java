@@ -2,6 +2,7 @@ package tv.tiercast.checker.replay;
 
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.UplinkPath;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.viewer.Answer;
@@ -23,6 +24,9 @@ public interface PromiseRule {
 
     /** What is really lost on the way to the site, from now on. */
     default void onPath(UplinkPath path, long atUs) {}
+
+    /** What the forwarder infers from that loss, before the site has noted it. */
+    default void onInferred(LinkCapacity reading, long atUs) {}
 
     /** The forwarder can no longer be seen. */
     default void onGap(long atUs) {}

@@ -57,7 +57,11 @@ public final class SiteReplay {
             }
             case TIERS -> rules.forEach(rule -> rule.onEncoders(event.getTiers(), atUs));
             case PATH -> rules.forEach(rule -> rule.onPath(event.getPath(), atUs));
-            case INFERRED -> site.setInferred(event.getInferred(), atUs - event.getWaitedUs());
+            case INFERRED -> {
+                long sentUs = atUs - event.getWaitedUs();
+                rules.forEach(rule -> rule.onInferred(event.getInferred(), sentUs));
+                site.setInferred(event.getInferred(), sentUs);
+            }
             case UPLINK ->
                 site.setReading(
                         event.getUplink().hasReadingKbps() ? event.getUplink().getReadingKbps() : Long.MAX_VALUE,
