@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.forwarder.plane.Arrivals;
+import tv.tiercast.testing.OpenBug;
 
 /** A link that drops datagrams at random, under a site that follows the reading down at once, and up after 6 s. */
 class CongestionControlTest {
@@ -122,6 +124,23 @@ class CongestionControlTest {
 
         assertThat(site.run(withinS).loadKbps / roomKbps).isBetween(0.5, 1.0);
         assertThat(site.run(12).loadKbps / roomKbps).isBetween(0.5, 1.0);
+    }
+
+    @Test
+    void soIsASmallSitesWhateverItsLuck() {
+        long[] overfull = LongStream.rangeClosed(1, 30)
+                .filter(seed -> {
+                    Site site = new Site(6, seed);
+                    site.linkShare = 2.5;
+                    site.otherKbps = 2 * site.needKbps;
+                    return site.run(14).loadKbps > site.needKbps / 2;
+                })
+                .toArray();
+
+        assertThat(overfull).hasSizeLessThan(10);
+        OpenBug.breaks(
+                "A small site has too few packets to see that its first cut has lessened the loss.",
+                () -> assertThat(overfull).isEmpty());
     }
 
     @Test

@@ -6,6 +6,7 @@ import static tv.tiercast.protocol.ledger.Reason.BUDGET;
 
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.UplinkPath;
 
@@ -44,7 +45,8 @@ class InferredReadingsTest {
         assertThat(cutsEarly(infers(onPath(6_000), 5_600)).broken()).contains("durable");
         Story ended = cuts(infers(onPath(6_000), 5_000))
                 .site(SiteEvent.newBuilder().setInferred(LinkCapacity.getDefaultInstance()));
-        assertThat(ended.waitsUntil(15).findings()).anyMatch(line -> line.contains("it still keeps to 5000"));
+        ended.at(9).site(SiteEvent.newBuilder().setCounters(Counters.newBuilder().setAtUs(9_000_000).setLoadKbps(4_900)));
+        assertThat(ended.findings()).anyMatch(line -> line.contains("it still keeps to 5000"));
     }
 
     private static Story onPath(long kbps, int... badFeeds) {
