@@ -138,8 +138,8 @@ final class CongestionGauge {
         // high.
         long arrivedKbps =
                 Math.max(newest().totalBytes() - before.totalBytes(), leastBytes(measured)) * 8_000 / elapsedUs;
-        return new SharedLoss(
-                window, share, tallies.shares(), whole.lost, loadKbps, Math.min(arrivedKbps, (long) (loadKbps * (1 - share))));
+        return new SharedLoss(window, share, tallies.shares(), whole.lost, loadKbps, Math.min(arrivedKbps, (long)
+                (loadKbps * (1 - share))));
     }
 
     /** The switch's counters stand still while its rules are being mended. */
@@ -200,7 +200,8 @@ final class CongestionGauge {
             if (unchanged.size() > 1) {
                 return (double) sum().lost / new Tallies(sent, unchanged).sum().lost;
             }
-            return unchanged.keySet()
+            return unchanged
+                    .keySet()
                     .intStream()
                     .mapToDouble(only -> (double) lost.get(only) / unchanged.get(only))
                     .sum();

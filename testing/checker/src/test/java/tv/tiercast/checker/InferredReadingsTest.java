@@ -45,7 +45,9 @@ class InferredReadingsTest {
         assertThat(cutsEarly(infers(onPath(6_000), 5_600)).broken()).contains("durable");
         Story ended = cuts(infers(onPath(6_000), 5_000))
                 .site(SiteEvent.newBuilder().setInferred(LinkCapacity.getDefaultInstance()));
-        ended.at(9).site(SiteEvent.newBuilder().setCounters(Counters.newBuilder().setAtUs(9_000_000).setLoadKbps(4_900)));
+        ended.at(9)
+                .site(SiteEvent.newBuilder()
+                        .setCounters(Counters.newBuilder().setAtUs(9_000_000).setLoadKbps(4_900)));
         assertThat(ended.findings()).anyMatch(line -> line.contains("it still keeps to 5000"));
     }
 
@@ -62,7 +64,8 @@ class InferredReadingsTest {
     }
 
     private static Story infers(Story story, long kbps) {
-        return story.site(SiteEvent.newBuilder().setInferred(LinkCapacity.newBuilder().setKbps(kbps)));
+        return story.site(
+                SiteEvent.newBuilder().setInferred(LinkCapacity.newBuilder().setKbps(kbps)));
     }
 
     private static Story cutsEarly(Story story) {
