@@ -23,6 +23,7 @@ One moment's figures cannot, so the cut is the test. At a bottleneck the loss en
 | Case | Rule |
 |---|---|
 | One bad channel | The channel that lost most is left out, and a tenth of the channels must lose. Asking for half would miss a link that honours drop precedences. |
+| Several bad channels, which the cut lowers first | The trial is judged [channel by channel](bugs/bad-feeds-pass-for-congestion.md). |
 | One gap, as in a ring's protection | Each of a window's parts must show loss. |
 | A cut that a monitor or an operator has made | Nothing is judged until the left groups have drained. |
 | Steady loss at the head-end | The trial fails, and is taken back. Only a greater loss, or ten minutes, brings another. |

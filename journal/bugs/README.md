@@ -22,6 +22,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [audit-forgets-budgets-of-removed-site](audit-forgets-budgets-of-removed-site.md): Removing a site took its budgets out of the audit trail.
 - [backup-lacks-confirmed-budgets](backup-lacks-confirmed-budgets.md): A backup without a quorum lacked confirmed budgets.
 - [backup-outgrows-the-json-reader](backup-outgrows-the-json-reader.md): A backup outgrew the JSON reader.
+- [bad-feeds-pass-for-congestion](bad-feeds-pass-for-congestion.md): Two bad feeds kept a healthy site low.
 - [bad-last-batch-passes-for-torn](bad-last-batch-passes-for-torn.md): A bad byte in a log's last batch passed for a torn write.
 - [basic-join-takes-a-critical-group](basic-join-takes-a-critical-group.md): A basic join cost a critical viewer its group.
 - [basic-viewers-marks-go-stale](basic-viewers-marks-go-stale.md): The report misjudged `basic` viewers.

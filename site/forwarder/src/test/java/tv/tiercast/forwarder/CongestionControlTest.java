@@ -225,6 +225,22 @@ class CongestionControlTest {
         assertThat(site.lowTicks).isLessThan(600);
     }
 
+    /** A TCP download overflows the queue every few seconds, whatever room TV leaves it. */
+    @Test
+    void norDoesADownloadInTheSameQueue() {
+        Site site = new Site(6, 1);
+        while (site.nowUs < 300_000_000) {
+            site.feedLoss = channel -> 0.05;
+            site.run(0.3).feedLoss = channel -> 0;
+            site.run(site.random.nextDouble(1, 6));
+        }
+
+        assertThat(site.loads).allMatch(kbps -> kbps > site.needKbps / 2);
+        OpenBug.breaks(
+                "A pause in a download's losses passes for a cure.",
+                () -> assertThat(site.lowTicks).isLessThan(600));
+    }
+
     @Test
     void congestionIsFittedBesideALossThatNothingCures() {
         Site site = new Site(20, 1);
