@@ -32,7 +32,7 @@ In no run did a new group arrive before the left ones had stopped.
 
 | Case | Seen |
 |---|---|
-| A first cut on a dropping uplink, behind a switch that takes 2 s; also with Open vSwitch and IGMPv2 | No challenge rejoined. The link lost packets for 3.8 and 4.1 s in all, so the goal of 3 s is missed there. The ports were then dark for 0.9 s. |
+| A first cut on a dropping uplink, behind a switch that takes 2 s; also with Open vSwitch and IGMPv2 | No challenge rejoined. The link lost packets for 3.5 and 3.9 s in all, so the goal of 3 s is missed there. The ports were then dark for 0.9 s. |
 | The forwarder is killed at the challenge's rejoin, with a bridge and with Open vSwitch | The rejoined group flowed alone, within the budget, until the forwarder was back. It was then left, and the new groups came. |
 | Three relayed boxes at the first leave | Their packets never paused for over 0.15 s. The longest wait for a key frame was 2.2 s with fast leave, and 3.0 s without. |
 | An IGMPv2 querier behind Open vSwitch | Each query was answered, and the challenge passed in version 2 alone. |
