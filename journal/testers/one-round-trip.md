@@ -6,7 +6,7 @@ A model wrote this report. It wrote none of [the change](../one-round-trip.md) o
 
 | Find | Evidence | What became of it |
 |---|---|---|
-| `whatif` and the preview of a network missed a viewer that had heard `ADMITTED`, if its owner was killed, paused or cut off at once. Removing its channel "parked nobody". | Wrong in each of four faults, also 5 s later. 0.7.0 was right in the three that were tried. | Mended in `045caec8`. All 77 answers were then right. |
+| `whatif` and the preview of a network missed a viewer that had heard `ADMITTED`, if its owner was killed, paused or cut off at once. Removing its channel "parked nobody". | Wrong in each of four faults, also 5 s later. 0.7.0 was right in the two of them that were tried. | Mended in `045caec8`. All 77 answers were then right. |
 | If the forwarder died just after a channel change was admitted, `why` gave the old channel as a confirmed place. | Two runs of two. 0.7.0 was right. | The same. |
 | A driven switch had room for two groups, both watched. Two equals' joins of a third channel were stored, and the agent and the forwarder's disk were lost. With no cut, the joiners got pictures, and a watcher was still parked 15 s later. | One run of one. On the forwarder's own disk, the watchers stayed in four runs of four. | **Open.** The promises excused it. It is now a known issue, with a test. |
 | The checker allowed a late raise at a plain takeover, if only an opening had been delivered since the forwarder's restart. | A made history got no finding. | Mended. After a spoiled disk the allowance still lasts until the next record, as the product's doubt does. |
@@ -41,7 +41,7 @@ Only two readings of the promises could make a check weaker. After a forwarder's
 
 ### As strict or stricter
 
-The checker, the outside check and the model lost their excuses for withdrawn requests and moves taken back. The fuzzer's judge no longer spares silent viewers. `RequestsTest`, `ReopeningTest` and `LongTailTest` lost the second commit's time, and five expected failures became assertions.
+The checker, the outside check and the model lost their excuses for withdrawn requests and moves taken back. The fuzzer's judge no longer spares silent viewers. `RequestsTest`, `ReopeningTest` and `LongTailTest` lost the second commit's time, and six expected failures became assertions. A seventh is now the first reading.
 The faster rules of priority and the verdicts by parts judge the same, by reading. `ClocksTest` and `WebPlayersTest` changed only their set-up. `PutOffHistoryTest` went with its feature. The other edits follow renamed classes or add cases. No script in `tools/limits` or `tools/rechecks` lost a line, and no seed changed.
 
 ## The runs
@@ -59,7 +59,7 @@ In one round, watchers had not heard of a cut 6 s after its delivery. They had j
 
 | Complaints | Cause |
 |---|---|
-| 9 | The two readings: an opening raised, parked or placed a viewer by a stored step. Five were traced, and four were judged by their faults alone. |
+| 9 | The two readings: an opening raised, parked or placed a viewer by a stored step. Seven were traced, and two were judged by their faults alone. |
 | 6 | The judge's own blind spots: two messages within a millisecond, a parked viewer's new priority, and requests in the same record as a raise |
 | 19 | Not traced, and probably the lack of cores: 11 refusals as `FORWARDER_DOWN` about 3 s after its return, 3 as `OVERLOAD`, 4 late priorities and 1 late relief of a link |
 
