@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.forwarder.plane.Arrivals;
+import tv.tiercast.testing.OpenBug;
 
 /** A link that drops datagrams at random, under a site that follows the reading down at once, and up after 6 s. */
 class CongestionControlTest {
@@ -29,6 +31,7 @@ class CongestionControlTest {
         long otherKbps;
         int drainTicks;
         boolean cutOff;
+        boolean lowersInTurn;
         boolean countsBytes = true;
         long loadKbps;
         long totalBytes;
@@ -75,7 +78,7 @@ class CongestionControlTest {
             double carried = Math.min(1, linkShare * needKbps / (offeredKbps + otherKbps));
             List<Arrivals.Count> counts = new ArrayList<>();
             for (int channel = 1; channel <= channels; channel++) {
-                int sent = (int) (offeredKbps / KBPS_PER_DATAGRAM_A_TICK / channels + random.nextDouble());
+                int sent = (int) (kbpsOf(channel, offeredKbps) / KBPS_PER_DATAGRAM_A_TICK + random.nextDouble());
                 double passes = carried * (1 - feedLoss.applyAsDouble(channel));
                 long lost = random.doubles(sent).filter(die -> die >= passes).count();
                 totalBytes += 1_316 * (sent - lost);
@@ -83,6 +86,14 @@ class CongestionControlTest {
             }
             lossyTicks += counts.stream().anyMatch(count -> count.lost() > 0) ? 1 : 0;
             return new Arrivals(countsBytes ? totalBytes : 0, nowUs, drainTicks * TICK_US, counts);
+        }
+
+        /** In turn, each channel falls to a quarter before the next gives anything, as with different priorities. */
+        private double kbpsOf(int channel, long offeredKbps) {
+            if (!lowersInTurn || 4 * offeredKbps < needKbps) {
+                return (double) offeredKbps / channels;
+            }
+            return Math.max(500, Math.min(2_000, 2_000 - (needKbps - offeredKbps) + 1_500L * (channel - 1)));
         }
 
         private static List<Long> last(List<Long> all, int count) {
@@ -113,6 +124,23 @@ class CongestionControlTest {
 
         assertThat(site.run(withinS).loadKbps / roomKbps).isBetween(0.5, 1.0);
         assertThat(site.run(12).loadKbps / roomKbps).isBetween(0.5, 1.0);
+    }
+
+    @Test
+    void soIsASmallSitesWhateverItsLuck() {
+        long[] overfull = LongStream.rangeClosed(1, 30)
+                .filter(seed -> {
+                    Site site = new Site(6, seed);
+                    site.linkShare = 2.5;
+                    site.otherKbps = 2 * site.needKbps;
+                    return site.run(14).loadKbps > site.needKbps / 2;
+                })
+                .toArray();
+
+        assertThat(overfull).hasSizeLessThan(10);
+        OpenBug.breaks(
+                "A small site has too few packets to see that its first cut has lessened the loss.",
+                () -> assertThat(overfull).isEmpty());
     }
 
     @Test
@@ -168,6 +196,22 @@ class CongestionControlTest {
         }
     }
 
+    /** The cut lowers just those channels, so the site's loss falls though theirs does not. */
+    @ParameterizedTest
+    @CsvSource({"8, 2, 0.1", "8, 2, 0.3", "20, 2, 0.2", "20, 4, 0.1", "40, 5, 0.3"})
+    void norDoBadFeedsOfTheChannelsThatGiveWayFirst(int channels, int bad, double share) {
+        for (long seed = 1; seed <= 5; seed++) {
+            Site site = new Site(channels, seed);
+            site.lowersInTurn = true;
+            site.feedLoss = channel -> channel <= bad ? share : 0;
+
+            site.run(500);
+
+            assertThat(site.lowTicks).as("seed %d", seed).isLessThan(600);
+            assertThat(site.loadKbps).as("seed %d", seed).isEqualTo(site.needKbps);
+        }
+    }
+
     @Test
     void burstsAtTheHeadEndDoNotWalkTheSiteDown() {
         Site site = new Site(20, 1);
@@ -179,6 +223,22 @@ class CongestionControlTest {
 
         assertThat(site.cuts).isLessThanOrEqualTo(3);
         assertThat(site.lowTicks).isLessThan(600);
+    }
+
+    /** A TCP download overflows the queue every few seconds, whatever room TV leaves it. */
+    @Test
+    void norDoesADownloadInTheSameQueue() {
+        Site site = new Site(6, 1);
+        while (site.nowUs < 300_000_000) {
+            site.feedLoss = channel -> 0.05;
+            site.run(0.3).feedLoss = channel -> 0;
+            site.run(site.random.nextDouble(1, 6));
+        }
+
+        assertThat(site.loads).allMatch(kbps -> kbps > site.needKbps / 2);
+        OpenBug.breaks(
+                "A pause in a download's losses passes for a cure.",
+                () -> assertThat(site.lowTicks).isLessThan(600));
     }
 
     @Test
