@@ -47,15 +47,19 @@ javac -proc:none -cp 'lib/*' -d out FoldCost.java Counting.java
 java -XX:+UseZGC -Xms4g -Xmx4g -cp 'out:lib/*' tv.tiercast.controller.site.FoldCost
 ```
 
-**The loop's work is halved, but all the CPU falls only by a quarter, and there is more garbage.** I had expected the 0.1 to 0.6 µs of the review's trial. That trial never parsed a record. The patch still parses each into objects and encodes it again, so the first item under "Speed" is what the goal now waits for.
+**The loop's work is halved, but all the CPU falls only by a quarter, and there is more garbage.** I had expected the 0.1 to 0.6 µs of the review's trial. That trial never parsed a record. The patch still parses each into objects and encodes it again. I did not profile it, but expect most of the rest from the first item under "Speed".
 
-Queries did not get slower by more than the noise. With 600,000 viewers at 3,000 sites, the medians before and after were 37 and 35 ms for `status`, 14 and 16 for one site, 11 and 11 for its ledger, 25 and 25 for a viewer, and 204 and 257 for an absent one. Those sites were small and their pages short. Previews of a whole fleet, large sites and a restart were not timed.
+One whole controller on four cores, under `tools/controller-load.sh` with its data in memory, showed no gain that stands out of the noise. At 1,000 sites it took 0.41 to 0.46 cores in calm against 0.54 to 0.58, and 0.95 in the burst against 0.78 to 1.05. At 600 sites it took 0.45 to 0.51 against 0.46 to 0.48, and 1.0 to 1.1 against 0.97. These were single runs of 30 s on cold JVMs, with a driver that was short of CPU.
+
+Queries hardly changed, apart from the search for an absent viewer, which varied as much between builds. With 600,000 viewers at 3,000 sites, the medians before and after were 37 and 35 ms for `status`, 14 and 16 for one site, 11 and 11 for its ledger, 25 and 25 for a viewer, and 204 and 257 for an absent one. Those sites were small and their pages short. Previews of a whole fleet, large sites and a restart were not timed.
 
 ## Where it stands
 
-The patch is being checked against the newest code.
+With the patch, all tests of `core.chain`, the controller and the agent pass, as do `ReleasedDataIT`, `ApiServerTest`, `ShadowSiteTest`, `RecordedNightTest` and `AgentFailoverTest`. An earlier state of it passed the history's tests and ten more classes of the simulation, `SimulationTest` among them. **The linters, the other ITs, most of the API's tests and the scripts have not been run,** and the last merge into it was not built.
 
-The oracles are `ModelShard`, which compares the keeper's facts with a rebuild after every append of the fuzzer and folds at random, and `FoldedSiteTest`, which compares ledgers, stories and searches with a ledger and a history that saw every record.
+In that earlier state `AgentFailoverTest` failed twice in one run, with one viewer hearing of a cut after 711 ms. It had joined 256 ms before its owner died, and the standby's cut did not reach it. Eighteen other seeds gave 7 to 42 ms, as without the patch. I take it for a race that the patch only uncovered, but did not reproduce it without the patch.
+
+The oracles are `ModelShard`, which compares the keeper's facts with a rebuild after every append of the fuzzer and folds at every fifth version, and `FoldedSiteTest`, which compares ledgers, stories and searches with a ledger and a history that saw every record.
 
 These tests were changed, and a second reader should check them. `WritingAgent` and `WriteTurnsTest` add counts. `UndeliveredMovesTest` expands a cut's rules itself. `UpgradedShardTest` and `OpeningTest` build their old images by hand. `TestAgent` counts the dark.
 
@@ -71,7 +75,7 @@ Three answers change.
 
 | Where | What |
 |---|---|
-| `ChainKeeper.claim` | A grant now has the pages too, so it is up to three times as large, which a thin uplink will feel. At 100,000 viewers a snapshot, an unfolded opening and one in the tail would pass a frame's limit. Drop what precedes the last delivered opening, or fold before granting. A query's answer has the same bound. |
+| `ChainKeeper.claim` | A grant now has the pages too, so it is up to three times as large, which a thin uplink will feel. It leaves out what precedes the last opening, but a query's answer does not. Check both against a frame's limit at 100,000 viewers. |
 | `ChainKeeperTest`, `OpeningTest` | Their handmade steps have no counts, so they test the path for old logs. Run them both ways. |
 | `ChainKeeper.counted` | It is the reader of 0.7.0's logs, and must refuse just what 0.7.0 did. The leader admits no such step. Move it into a class of its own. Its ledgers stay until the site's next counted step. |
 | `SiteLog.fold` | A flaw is noticed only at the next fold, is forgotten at a restart, and is only logged. Give it an alarm. |
