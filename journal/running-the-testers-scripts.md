@@ -28,3 +28,14 @@ The 102 scripts of the six lists of open bugs ran again, on `c73970db` (`upkeep.
 | No longer sets up | `full-site-stays-on-dead-tier` |
 
 The last waits 10 s for a box to leave a dead tier at a full site. That now takes 12.7 s until the forwarder has seen its switch leave fast, and 4 s with `--leave-ms 0`. It is the cost of [lending no room that may still be in use](bugs/lent-room-is-overfilled.md). With a longer wait, the script's own bug did not show.
+
+## After one commit, differences and the history's process
+
+We ran `lines.txt`, `tickets.txt`, `history.txt` and most of `sites.txt` on `362311c7`, and `upkeep.txt` on a later build, once each on two or three cores. These did not pass.
+
+| Script | Why |
+|---|---|
+| `forwarder-restart-parks-for-a-join`, `opening-carries-out-a-withdrawn-cut` | Both demand that a restarted forwarder's opening drops what was stored, which [one commit](one-round-trip.md) gives up. In the first, a critical join parked a basic viewer, and a basic join was parked itself. In the second, an ended cut lowered three viewers for 0.2 s. Neither has a successor on real processes with a living owner. |
+| `burst-collapses-a-lane` | 16 requests were still open after 30 s. It had three cores, and asks for six. |
+| `clock-jump-deletes-history` | It no longer sets up, since the history's file now appears a moment after a restart. With 8 s more for that, it passes. |
+| Five others | They need Prometheus or 0.5.0, which we did not provide. |

@@ -114,6 +114,20 @@ These ran on `362311c7`, on other machines of the same sizes, once each.
 Under faults the mean controller computed for 2.9 cores, was in the kernel for 1.5 and idle for 1.4, and lost 2.0. Shards took 1.1 and compilers 0.8. A site machine was half idle.
 The first restarted controller voted after 7 s, but served its shards only after 21 to 26 s. The next kill came before that, and the sites were then cut off. **A restart that takes longer than the time between two faults makes them one double fault.**
 
+### Is a restart slower than under 0.7.0?
+
+Probably, but the host was too noisy to settle it. We killed one controller of two cores beside an operator's cut, at 600 sites with shared links on one machine of 32 cores, with the builds in turn. No run broke a promise.
+
+| | 0.7.0 | `4adbf68d` |
+|---|---|---|
+| It listens for sites after, s | 33.7, 14.9, 10.8 | 21.9, 16.2, 16.0 |
+| It is ready after, s | not in the run, 18.9, 13.8 | not in the run, 20.1, 21.6 |
+| Joins, p99 in ms | 7,696, 717, 455 | 1,354, 218, 83 |
+| The cut, p99 in ms | 579, 873, 637 | 840, 566, 342 |
+| Seconds that the cores waited for their host | 553, 433, 219 | 521, 209, 165 |
+
+The lab accepts only the last run of 0.7.0, and the last two of the new build, as measurements. We suspect the history's process, which now starts a second JVM on the same cores, and did not test that.
+
 ## 1,000 sites of 2,000 viewers, with a link for each
 
 With 2,000 links to each controller the fleet does start (seed 91573), and then collapses under the first audience. It had 1.88 million viewers after 100 s, admitted next to nobody in the next 40 s, and refused 180,000 requests. Leaders changed 20 times or more with no fault, and we stopped it.
