@@ -10,6 +10,11 @@ public final class BatchReader {
     private static final long LONGEST_TURN_NANOS = 20_000_000;
     private static final int SHARE_WHEN_BEHIND = 3;
 
+    /** A viewer whose reports are read this late still has three fresh ones. */
+    private static final long HARMLESS_LAG_NANOS = 250_000_000;
+    /** More than a socket holds, so only senders that outrun the reader can make it give up. */
+    private static final int MOST_AT_ONCE = 65_536;
+
     /** Called on the port's loop. */
     public interface Handler {
         /** Takes a batch. The backlog is how many more than usual have been read, these included, since the socket was last empty */
@@ -22,6 +27,7 @@ public final class BatchReader {
     private final Runnable readOn = this::readOn;
     private boolean reading;
     private long pausedNanos;
+    private long caughtUpNanos;
     private int usual;
     private int readInARow;
 
@@ -30,6 +36,7 @@ public final class BatchReader {
         this.loop = loop;
         this.socket = socket;
         this.handler = handler;
+        this.caughtUpNanos = loop.nowNanos();
     }
 
     /** Reads one batch now, and the rest in tasks of their own, so that the loop's other work gets between them. */
@@ -37,6 +44,20 @@ public final class BatchReader {
         if (!reading) {
             pausedNanos = loop.nowNanos();
             readOn();
+        }
+    }
+
+    /** Empties the socket in one go, if it has not been empty lately, as after a stall. */
+    public void catchUp() {
+        if (loop.nowNanos() - caughtUpNanos > HARMLESS_LAG_NANOS) {
+            boolean hasTask = reading;
+            int read = 0;
+            do {
+                readBatch();
+                read += DatagramBatch.MAX_SIZE;
+            } while (reading && read < MOST_AT_ONCE);
+            caughtUpNanos = loop.nowNanos();
+            reading = hasTask;
         }
     }
 
@@ -62,6 +83,7 @@ public final class BatchReader {
         }
         reading = batch.size() == DatagramBatch.MAX_SIZE;
         if (!reading) {
+            caughtUpNanos = loop.nowNanos();
             usual = Math.min(readInARow, MOST_USUAL);
             readInARow = 0;
         }

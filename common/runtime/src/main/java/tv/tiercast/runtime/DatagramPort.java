@@ -38,6 +38,9 @@ public interface DatagramPort {
     /** Call it every few milliseconds after {@link #letWait}. */
     void readWaiting();
 
+    /** Call it before deciding by what has been read; see {@link BatchReader#catchUp}. It costs nothing unless the reader is behind. */
+    void catchUp();
+
     /**
      * Whether half of the kernel's room for this port's datagrams is taken. One for a neighbour that answers no ARP stays
      * there for 3 s, and nothing else leaves once it is full.

@@ -57,6 +57,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
     private final ViewerUdpPort door;
     private final long id;
     private final Pulse pulse;
+    private final CutsFirst cuts;
     private final Consumer<Topology> topologies;
     private List<GuardedSite> woken = new ArrayList<>();
 
@@ -73,6 +74,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         this.platform = platform;
         this.loop = loop;
         clock = new SiteClock(platform, loop);
+        cuts = new CutsFirst(loop);
         settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, catalogs)));
         forwarder = new ForwarderLink(clock, this);
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
@@ -204,12 +206,11 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     private void start(Loop counting, LaneSettings settings, AgentSettings agent) {
         Address advertised = settings.advertise() != null ? settings.advertise() : door.address();
-        CutsFirst cuts = new CutsFirst(loop);
         ViewerLane viewers = new ViewerLane(ladders, door, platform.network().bursts(), clock::sleptUntilMs);
         Allowance takeovers = new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0);
         SiteLogLines log = new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop);
         PlanningTurns turns = new PlanningTurns(
-                loop, cuts, site -> sites.get(site).advance(clock.nowMs()), () -> flush(clock.nowMs()));
+                loop, cuts, site -> advance(sites.get(site)), () -> flush(clock.nowMs()));
         double count = settings.sites().size();
         for (LinkGroup group : groups) {
             LaneServices services = new LaneServices(
@@ -237,7 +238,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         groups.forEach(group -> group.controllers.start(agent.controllers()));
         forwarder.start(platform.network(), settings.route(settings.forwarder()), loop);
         List<Runnable> chores = new ArrayList<>();
-        sites.values().forEach(site -> chores.add(() -> site.advance(clock.nowMs())));
+        sites.values().forEach(site -> chores.add(() -> advance(site)));
         chores.add(() -> flush(clock.nowMs()));
         SiteSweep sweep = new SiteSweep(loop, chores, cuts::holdsLane);
         loop.every(TICK_MS, MILLISECONDS, () -> tick(viewers, turns, sweep));
@@ -250,13 +251,20 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         woken.add(sites.get(site.id()));
     }
 
+    /** A cut goes by no report, and does not wait for those that a stall has left unread. */
+    private void advance(GuardedSite site) {
+        if (!cuts.holdsLane()) {
+            door.catchUp();
+        }
+        site.advance(clock.nowMs());
+    }
+
     private void advanceWoken() {
-        long nowMs = clock.nowMs();
         // A site that wakes itself again waits for the next turn.
         List<GuardedSite> due = woken;
         woken = new ArrayList<>();
-        due.forEach(site -> site.advance(nowMs));
-        flush(nowMs);
+        due.forEach(this::advance);
+        flush(clock.nowMs());
     }
 
     private void tick(ViewerLane viewers, PlanningTurns turns, SiteSweep sweep) {

@@ -1,5 +1,6 @@
 package tv.tiercast.simulator;
 
+import org.jspecify.annotations.Nullable;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import tv.tiercast.runtime.Address;
@@ -20,7 +21,7 @@ final class SimPort extends SimSocket implements DatagramPort {
     private final byte[] received = new byte[Network.MAX_DATAGRAM_BYTES];
     private final SimBatch quiet = new SimBatch(this);
     private DatagramSieve sieve = DatagramSieve.AT_ONCE;
-    private Runnable readQuiet = () -> {};
+    private @Nullable BatchReader reader;
     private int waiting;
     private int readInARow;
 
@@ -63,13 +64,20 @@ final class SimPort extends SimSocket implements DatagramPort {
     @Override
     public void letWait(DatagramSieve mayWait, BatchReader.Handler batches) {
         sieve = mayWait;
-        readQuiet = new BatchReader(loop, quiet::next, batches)::read;
+        reader = new BatchReader(loop, quiet::next, batches);
     }
 
     @Override
     public void readWaiting() {
-        if (isOpen()) {
-            readQuiet.run();
+        if (isOpen() && reader != null) {
+            reader.read();
+        }
+    }
+
+    @Override
+    public void catchUp() {
+        if (isOpen() && reader != null) {
+            reader.catchUp();
         }
     }
 

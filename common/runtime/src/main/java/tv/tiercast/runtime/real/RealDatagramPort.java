@@ -227,6 +227,15 @@ final class RealDatagramPort implements DatagramPort {
     }
 
     @Override
+    public void catchUp() {
+        if (quiet != null) {
+            quiet.catchUp();
+        } else if (companions != null) {
+            companions.forEachActive(RealDatagramPort::catchUp);
+        }
+    }
+
+    @Override
     public void send(InetSocketAddress to, byte[] data, int length) {
         if (!channel.isWritable()) {
             return;

@@ -62,6 +62,11 @@ public final class ViewerUdpPort implements ViewerLane.Door {
         port.readWaiting();
     }
 
+    /** A survey that lacks the reports which wait in the socket would take their viewers for unmeasured, and lower them. */
+    public void catchUp() {
+        port.catchUp();
+    }
+
     @Override
     public ViewerEndpoint endpoint(InetSocketAddress address, int site, long viewer, Credential ticket) {
         return new DatagramEndpoint(port, out, address, site, viewer, ticket.key());
