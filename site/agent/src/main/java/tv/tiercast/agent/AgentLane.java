@@ -209,8 +209,8 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         ViewerLane viewers = new ViewerLane(ladders, door, platform.network().bursts(), clock::sleptUntilMs);
         Allowance takeovers = new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0);
         SiteLogLines log = new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop);
-        PlanningTurns turns = new PlanningTurns(
-                loop, cuts, site -> advance(sites.get(site)), () -> flush(clock.nowMs()));
+        PlanningTurns turns =
+                new PlanningTurns(loop, cuts, site -> advance(sites.get(site)), () -> flush(clock.nowMs()));
         double count = settings.sites().size();
         for (LinkGroup group : groups) {
             LaneServices services = new LaneServices(

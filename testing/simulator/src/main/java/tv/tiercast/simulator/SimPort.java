@@ -1,8 +1,8 @@
 package tv.tiercast.simulator;
 
-import org.jspecify.annotations.Nullable;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BatchReader;
 import tv.tiercast.runtime.DatagramPort;
