@@ -357,6 +357,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [phone-takes-channel-back-from-other-player](phone-takes-channel-back-from-other-player.md): A phone that had been refused a channel undid another player's admission to it.
 - [phones-leave-is-refused](phones-leave-is-refused.md): After a relay's takeover, a phone's leave was refused.
 - [plan-switches-codecs](plan-switches-codecs.md): `tiercast plan` let every device switch codec.
+- [planned-before-reading-its-reports](planned-before-reading-its-reports.md): A lane planned before it had read its reports.
 - [planned-cut-is-no-cut](planned-cut-is-no-cut.md): Planned work that is previewed during a passing cut is called no cut.
 - [planned-share-of-an-old-uplink](planned-share-of-an-old-uplink.md): Planned work at 100% parked viewers once the uplink had been enlarged.
 - [planner-not-fixed](planner-not-fixed.md): Known faults of the planner that were weighed and left.
