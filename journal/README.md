@@ -240,6 +240,7 @@ Read these first. They shaped the product most.
 - [the-labs-table](the-labs-table.md): How a run measures its own limit, phases and machines.
 - [a-link-for-each-site](a-link-for-each-site.md): How the lab gives the controllers a real fleet's 6,000 links without a thread for each.
 - [judging-where-the-history-lies](judging-where-the-history-lies.md): Site hosts judge their own parts, and the costly rules look only at what a record can change.
+- [unlanded/lanes](unlanded/lanes.md): Three changes that make a lane cheaper, and the test that one of them fails.
 
 ## Bugs
 
