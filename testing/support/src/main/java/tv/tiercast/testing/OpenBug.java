@@ -8,7 +8,7 @@ public final class OpenBug {
      * Runs the one assertion of the right behaviour that an open bug breaks, and fails if that holds. The test's preparation and
      * its other assertions stay outside, and so fail it as usual.
      *
-     * @param bug what goes wrong. The README's known issues describe it too.
+     * @param bug what goes wrong. The manual's known issues describe it too.
      */
     public static void breaks(String bug, Runnable assertion) {
         try {
