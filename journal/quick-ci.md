@@ -56,3 +56,8 @@ All the wide ones passed on five cores, and the outside check was not spoiled th
 `MulticastGuideIT` failed once, on busy cores: the bridge still listed the old group after the budget was in force. The guide was wrong, not the forwarder.
 After a cut, the new group is joined only once the old one has fallen silent, which may take 3 s, and the guide looked at once. The guide now waits those 3 s.
 No other test failed for its timing in that one pass, starved as it was.
+
+## Two failures after the history moved to its own process
+
+- **`EarlierGuideIT` could not delete its folder.** Its script signalled the nodes and ended without waiting, so a controller was still writing its last minute of history. The race is old, and a stop now takes longer. Both guides' scripts now wait for their nodes.
+- **`EnrolmentIT` had seven requests refused as cut off,** within 0.6 s. Its controllers lost touch with each other four times in the next 25 s, and later in that run the host took up to 18% of the machine. We did not measure that at the moment itself, so the cause is not proved. Eight copies then passed side by side, with nothing stolen. The test keeps its four cores about 95% busy for most of its run, and its three history processes are new. It is unchanged.

@@ -39,3 +39,6 @@ We ran `lines.txt`, `tickets.txt`, `history.txt` and most of `sites.txt` on `362
 | `burst-collapses-a-lane` | 16 requests were still open after 30 s. It had three cores, and asks for six. |
 | `clock-jump-deletes-history` | It no longer sets up, since the history's file now appears a moment after a restart. With 8 s more for that, it passes. |
 | Five others | They need Prometheus or 0.5.0, which we did not provide. |
+
+The independent check's five long parts ran together on 29 cores (seed 979958), on a build that also had `unlanded/lanes.patch`. **It did not pass.** All were spoiled for lack of cores, and 951 of 226,857 requests waited too long for a first answer, up to 10 s.
+A stopped viewer's two old, admitted requests were also refused when it replayed them after a takeover. The promise ends with the session, but the check demands more. No other rule was broken.

@@ -15,7 +15,7 @@ import tv.tiercast.cli.Distribution;
 class EarlierGuideIT {
     private static final String ARCHIVE = "tiercast-0.7.0.tar.gz";
     private static final String PREAMBLE = """
-            trap 'kill $(jobs -p)' EXIT
+            trap 'kill $(jobs -p); wait' EXIT
             export PATH="$PATH:/usr/sbin:/sbin"
             """;
     private static final String AFTERWARDS = """

@@ -14,7 +14,7 @@ import tv.tiercast.cli.Distribution;
 @Tag("linux")
 class MulticastGuideIT {
     private static final String PREAMBLE = """
-            trap 'kill $(jobs -p)' EXIT
+            trap 'kill $(jobs -p); wait' EXIT
             export PATH="$0:$PATH:/usr/sbin:/sbin" SDL_VIDEODRIVER=dummy SDL_AUDIODRIVER=dummy FFREPORT=file=%p.log:level=48
             """;
 
