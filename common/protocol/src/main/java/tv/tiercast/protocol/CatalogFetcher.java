@@ -106,6 +106,12 @@ public final class CatalogFetcher<L> {
         return source != null && source.awaited != null;
     }
 
+    /** Whether the link owes a catalog. Its controller must then be heard often, or another is asked too. */
+    public boolean owesCatalog(L link) {
+        Source source = sources.get(link);
+        return source != null && !source.askedMs.isEmpty();
+    }
+
     /** Call it for every frame, before {@link #onMessage} for its messages. */
     public void onFrame(L link, ControllerFrame frame) {
         Source source = sources.computeIfAbsent(link, unused -> new Source());
@@ -176,7 +182,8 @@ public final class CatalogFetcher<L> {
         }
     }
 
-    private void advanceAll() {
+    /** Call it now and then while a link owes a catalog, since the others may say nothing. */
+    public void advanceAll() {
         for (L link : List.copyOf(sources.keySet())) {
             Source source = sources.get(link);
             if (source != null) {

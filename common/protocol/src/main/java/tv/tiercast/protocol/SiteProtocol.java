@@ -8,11 +8,14 @@ public final class SiteProtocol {
     /** A summary that lists so many viewers as misranked may have left others out. */
     public static final int MOST_MISRANKED = 256;
 
-    /** A controller speaks this often on each link, so that a site's lease outlasts several lost presences. */
-    public static final long PRESENCE_MS = 100;
+    /** An agent asks its shard's leader for a sign of life once the last is this old, which leaves time to ask the others too. */
+    public static final long ASK_MS = 200;
 
-    /** Two presences are missing. */
-    public static final long UNHEARD_MS = 5 * PRESENCE_MS / 2;
+    /** An agent asks on each link at least this often, though it may have no work for it. */
+    public static final long IDLE_LINK_MS = 4_000;
+
+    /** A link that has been silent for this long is closed by either end. */
+    public static final long DEAD_LINK_MS = 10_000;
 
     /** A site may cut before its commit for so long after it has heard a controller. A longer silence may be a cut-off. */
     public static final long LEASE_MS = 500;
@@ -20,10 +23,18 @@ public final class SiteProtocol {
     /** A site is promised to notice a cut-off within this. */
     public static final long CUT_OFF_MS = 2_000;
 
-    /** An owner surveys its site and sends a summary this often, which is twice for each report of a viewer. */
+    /** An owner surveys its site this often, which is twice for each report of a viewer, and sums up what has changed. */
     public static final long SUMMARY_MS = 500;
 
+    /** It sends a summary this often if nothing changes. */
+    public static final long IDLE_SUMMARY_MS = 2_000;
+
     private SiteProtocol() {}
+
+    /** A shard's place in a question. Shards may share one. */
+    public static long bitOf(int shard) {
+        return 1L << (shard % Long.SIZE);
+    }
 
     /** Why an agent and a controller with these versions refuse each other. */
     public static String mismatch(int agents, int controllers) {

@@ -1,5 +1,6 @@
 package tv.tiercast.runtime;
 
+import java.util.function.LongSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class Redialer {
     private final Address address;
     private final Loop loop;
     private final LinkHandler handler;
+    private final LongSupplier longestRetryMs;
     private final Loop.Timer silenceTimer;
     private @Nullable Link link;
 
@@ -35,6 +37,12 @@ public final class Redialer {
     private boolean closed;
 
     public Redialer(Network network, Address address, Loop loop, long silenceMs, LinkHandler handler) {
+        this(network, address, loop, silenceMs, () -> LONGEST_RETRY_MS, handler);
+    }
+
+    /** For a peer that has thousands of callers, which must back off further. */
+    public Redialer(Network network, Address address, Loop loop, long silenceMs, LongSupplier longestRetryMs, LinkHandler handler) {
+        this.longestRetryMs = longestRetryMs;
         this.network = network;
         this.address = address;
         this.loop = loop;
@@ -77,8 +85,9 @@ public final class Redialer {
 
     private void retry() {
         dialling = true;
-        loop.schedule(retryMs, MILLISECONDS, this::dial);
-        retryMs = Math.min(LONGEST_RETRY_MS, retryMs * 2);
+        retryMs = Math.min(longestRetryMs.getAsLong(), retryMs);
+        loop.schedule(Jitter.shorten(retryMs, 0.5, loop.nowNanos()), MILLISECONDS, this::dial);
+        retryMs *= 2;
     }
 
     private final class Attempt implements LinkHandler {

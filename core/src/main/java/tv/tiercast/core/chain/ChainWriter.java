@@ -27,7 +27,7 @@ import tv.tiercast.protocol.site.SiteRequest;
  */
 final class ChainWriter implements Tenure {
     /** A request that is planned stays pending, so none is while the site may be about to find itself cut off. */
-    static final long SILENCE_MS = SiteProtocol.UNHEARD_MS;
+    static final long SILENCE_MS = SiteProtocol.LEASE_MS / 2;
 
     /** After so many voids in a row for old measurements, the waiting requests are planned without any. */
     private static final int MAX_AGED_VOIDS = 2;

@@ -271,7 +271,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         viewers.calls().onTick(turns.isBehind());
         pulse.onLaneTick();
         long nowMs = clock.tick();
-        groups.forEach(group -> group.controllers.probe(nowMs));
+        groups.forEach(group -> group.controllers.ask(nowMs));
         sweep.onTick();
         door.readWaiting();
     }
@@ -296,7 +296,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
         LinkGroup(SiteSet members, LaneSettings settings, Loop catalogs) {
             this.members = members;
-            controllers = new Controllers(platform.network(), loop, catalogs, clock, settings::route, this);
+            controllers = new Controllers(platform.network(), loop, catalogs, clock, members, settings::route, this);
         }
 
         @Override

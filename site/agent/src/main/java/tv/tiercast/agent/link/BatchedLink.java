@@ -18,11 +18,9 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Redialer;
 
-/** A link that is kept open to a node of one role, and that sends its messages in batches, or else a heartbeat. */
+/** A link that is kept open to a node of one role, and that sends its messages in batches. */
 abstract class BatchedLink<T> implements LinkHandler {
     private static final Logger LOG = LoggerFactory.getLogger(BatchedLink.class);
-    static final long HEARTBEAT_MS = 200;
-    private static final long SILENCE_MS = 3_000;
     private static final int MAX_BATCH = 256;
 
     final SiteClock clock;
@@ -31,7 +29,6 @@ abstract class BatchedLink<T> implements LinkHandler {
     private @Nullable Redialer redialer;
     private @Nullable Link link;
     private @Nullable LinkGuard guard;
-    private long sentMs;
     private long heardMs;
 
     BatchedLink(Identity.Role role, SiteClock clock) {
@@ -40,8 +37,7 @@ abstract class BatchedLink<T> implements LinkHandler {
         this.heardMs = clock.nowMs();
     }
 
-    /** Without messages it is a heartbeat. Returns false if the frame has to wait, and so does not serve as one. */
-    abstract boolean write(Link link, List<T> messages);
+    abstract void write(Link link, List<T> messages);
 
     abstract MessageLite revocationFrame(List<String> revocations);
 
@@ -49,10 +45,10 @@ abstract class BatchedLink<T> implements LinkHandler {
 
     abstract void onLink(boolean up);
 
-    /** {@code handler} is this, or passes its events on to this. */
-    final void dial(Network network, Address address, Loop loop, LinkHandler handler) {
+    /** The dialler's handler is this, or passes its events on to this. */
+    final void dial(Network network, Redialer dialler) {
         guard = network.guard();
-        redialer = new Redialer(network, address, loop, SILENCE_MS, handler);
+        redialer = dialler;
     }
 
     /** The agent carries revocations between the controllers and its forwarder. */
@@ -60,7 +56,7 @@ abstract class BatchedLink<T> implements LinkHandler {
         requireNonNull(guard).revoke(heard);
     }
 
-    /** Treats the link as closed. The peer closes it once it has been silent for long, so it is not dialled again at once. */
+    /** Treats the link as closed. It is closed once it has been silent for long, so it is not dialled again at once. */
     final void refuse(String cause) {
         Link refused = requireNonNull(link);
         LOG.error("Refusing {}: {}", refused.peer().name(), cause);
@@ -97,14 +93,10 @@ abstract class BatchedLink<T> implements LinkHandler {
         }
     }
 
-    public final void flush(long nowMs) {
+    public void flush(long nowMs) {
         if (link != null && !batch.isEmpty()) {
-            sentMs = write(link, batch) ? nowMs : sentMs;
+            write(link, batch);
             batch.clear();
-        }
-        if (link != null && nowMs - sentMs >= HEARTBEAT_MS) {
-            write(link, List.of());
-            sentMs = nowMs;
         }
     }
 

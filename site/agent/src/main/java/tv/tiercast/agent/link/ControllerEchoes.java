@@ -1,82 +1,106 @@
 package tv.tiercast.agent.link;
 
-import java.net.InetSocketAddress;
-import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.datagram.Probes;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.Echo;
-import tv.tiercast.protocol.site.ProbeKey;
-import tv.tiercast.runtime.DatagramPort;
 
 /**
- * When one controller is proved to have been in reach. Only an echo of the lane's own time proves it, since a frame or a
- * datagram may have waited anywhere for any time. Echoes come with each presence, and in answer to {@link Probes}.
+ * What one controller has been asked, and when it is proved to have been in reach. Only an echo of the lane's own time proves
+ * that, since a frame may have waited anywhere for any time. One comes with each answer and each receipt.
  */
 final class ControllerEchoes {
-    /** A heartbeat's period and a little. A controller that has held our time for longer may no longer hear us. */
-    private static final long LONGEST_HOLD_MS = BatchedLink.HEARTBEAT_MS * 5 / 4;
+    static final long NEVER = Long.MAX_VALUE / 2;
 
-    /** If it has held our time for this much longer than that is old, our clock has stood still. */
+    /** The longest that questions back off to. Controllers take a site for cut off after half as long again. */
+    static final long LONGEST_GAP_MS = 1_000;
+
+    /** A controller that has held our time for longer may no longer hear us. */
+    private static final long LONGEST_HOLD_MS = SiteProtocol.ASK_MS * 5 / 4;
+
+    /** If the controller's clock has gained this much on ours, ours has stood still. */
     private static final long LEAST_SLEEP_MS = 200;
 
+    /** An answer that is this much later than usual has been lost, or has waited for a lost segment. */
+    private static final long STALL_MS = 150;
+
     private final SiteClock clock;
-    private @Nullable ProbeKey key;
-    private @Nullable InetSocketAddress address;
+    private final RoundTrips roundTrips = new RoundTrips();
     private long stampMs;
     private long provedMs;
     private long readMs;
-    private long linkProvedMs;
     private long framesStampMs;
     private long framesSinceMs;
+    private long controllerMs = Long.MIN_VALUE;
+    private long spokeAfterMs;
     private boolean overtook;
-    private long roundTripMs;
-    private long probedMs;
-    private long answeredProbeMs;
-    private long datagramMs;
+    private long heardMs;
+    private long stallEndedMs;
+
+    private long askedMs;
+    private long backOffMs;
+    private long unansweredSinceMs = NEVER;
+
+    // The newest question, append or claim, and the first of them that followed an echo of all the earlier ones.
+    private long expectedMs;
+    private long expectingSinceMs;
 
     ControllerEchoes(SiteClock clock) {
         this.clock = clock;
     }
 
-    void onKey(ProbeKey newKey, @Nullable InetSocketAddress dialled) {
-        key = newKey;
-        address = dialled;
+    /** A new link may be to a new process, and has yet to carry anything. */
+    void onNewLink() {
+        controllerMs = Long.MIN_VALUE;
+        overtook = false;
+        askedMs = 0;
+        backOffMs = 0;
+        unansweredSinceMs = NEVER;
+        expectedMs = 0;
     }
 
-    void forgetKey() {
-        key = null;
+    /** Whether the last question is this old, and older still the longer the controller has been silent. */
+    boolean mayAsk(long gapMs, long nowMs) {
+        return nowMs - askedMs >= Math.max(gapMs, backOffMs);
     }
 
-    void onEcho(Echo echo) {
-        if (echo.getAgentMs() != 0 && echo.getAgentMs() + leastMs(echo.getHeldMs()) > clock.nowMs() + LEAST_SLEEP_MS) {
-            clock.noteSleep();
-        }
-        readMs = Math.max(readMs, echo.getAgentMs());
-        roundTripMs = echo.getAgentMs() == 0 ? 0 : Math.max(0, clock.nowMs() - echo.getAgentMs() - echo.getHeldMs());
-        long heldMs = leastMs(Math.min(LONGEST_HOLD_MS, echo.getHeldMs()));
-        linkProvedMs = Math.max(linkProvedMs, Math.min(echo.getAgentMs() + heldMs, clock.nowMs()));
-        overtook = echo.getOvertakes();
-        if (!overtook) {
-            framesStampMs = echo.getAgentMs();
-            framesSinceMs = Math.min(framesStampMs + heldMs, clock.nowMs());
-        }
-        prove(echo.getAgentMs(), heldMs);
+    void onAsked(long nowMs) {
+        askedMs = nowMs;
+        unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
+        backOffMs = clock.jitter(Math.min(LONGEST_GAP_MS, nowMs - unansweredSinceMs), 0.25);
+        expectEcho(nowMs);
     }
 
-    /** Takes any datagram, which may be another controller's. */
-    void onDatagram(byte[] data, int length) {
-        if (key != null && Probes.verify(Probes.ECHO, key, data, length) && Probes.agentMs(data) > answeredProbeMs) {
-            answeredProbeMs = Probes.agentMs(data);
-            datagramMs = clock.nowMs();
-            prove(answeredProbeMs, 0);
-        }
+    /** Something has been sent that the controller should answer. */
+    void expectEcho(long nowMs) {
+        expectingSinceMs = expectedMs > readMs ? expectingSinceMs : nowMs;
+        expectedMs = nowMs;
     }
 
-    /** Sends a probe, unless the last is younger than this. */
-    void probe(DatagramPort port, long everyMs, long nowMs) {
-        if (key != null && address != null && nowMs - probedMs >= everyMs) {
-            probedMs = nowMs;
-            port.send(address, Probes.write(Probes.PROBE, key, nowMs), Probes.BYTES);
+    /** Any frame has come. */
+    void onHeard(long nowMs) {
+        stallEndedMs = isSilentAt(nowMs) ? nowMs : stallEndedMs;
+        heardMs = nowMs;
+        unansweredSinceMs = NEVER;
+        backOffMs = 0;
+    }
+
+    /** Returns false if the controller has made a later frame that has come already. */
+    boolean onEcho(Echo echo, boolean ofAnswer) {
+        long nowMs = clock.nowMs();
+        long agentMs = echo.getAgentMs();
+        boolean newest = echo.getControllerMs() >= controllerMs;
+        if (newest && agentMs != 0) {
+            watchForSleep(echo, nowMs);
+            roundTrips.add(Math.max(0, nowMs - agentMs - echo.getHeldMs()));
+            overtook = ofAnswer ? echo.getOvertakes() : overtook;
         }
+        readMs = Math.max(readMs, agentMs);
+        framesStampMs = agentMs;
+        framesSinceMs = Math.min(agentMs + leastMs(Math.min(LONGEST_HOLD_MS, echo.getHeldMs())), nowMs);
+        if (framesSinceMs > provedMs) {
+            provedMs = framesSinceMs;
+            stampMs = agentMs;
+        }
+        return newest;
     }
 
     /** The controller spoke no earlier than this; 0 if nothing proves that it has since the machine last slept. */
@@ -84,50 +108,62 @@ final class ControllerEchoes {
         return clock.hasSleptSince(stampMs) ? 0 : provedMs;
     }
 
-    /** The same by the link's echoes alone, which also show that the link carries what we send. */
-    long linkProvedMs() {
-        return clock.hasSleptSince(readMs) ? 0 : linkProvedMs;
-    }
-
+    /** The same for the frame that is being read. */
     long framesSinceMs() {
         return clock.hasSleptSince(framesStampMs) ? 0 : framesSinceMs;
     }
 
-    /** Whether the newest echo came ahead of frames that the controller has for us. */
+    /** Whether the newest answer came ahead of frames that the controller has for us. */
     boolean overtook() {
         return overtook;
     }
 
-    /** Whether the controller has said that it has what the link carried at this time. */
+    /** Whether the controller has said that it has what was sent at this time. */
     boolean hasRead(long sentMs) {
         return readMs >= sentMs;
     }
 
-    /** How old the newest frame is that the controller has said it has; 0 if it has never said. */
+    /** For how long it has owed an echo. */
     long lagMs() {
-        return readMs == 0 ? 0 : clock.nowMs() - readMs;
+        return expectedMs > readMs ? clock.nowMs() - Math.max(readMs, expectingSinceMs) : 0;
     }
 
-    /** Of the link's newest echo, with the time that it spent in either side's queues. */
-    long roundTripMs() {
-        return roundTripMs;
+    /** The first question since it was last heard; {@link #NEVER} if there is none. */
+    long unansweredSinceMs() {
+        return unansweredSinceMs;
     }
 
-    /** When a probe was last answered. */
-    long datagramMs() {
-        return datagramMs;
+    /** Whether an answer should have come well before this time, and nothing has. */
+    boolean isSilentAt(long atMs) {
+        return atMs - unansweredSinceMs > roundTrips.usualMs() + STALL_MS;
     }
 
-    /** A hold is on the controller's clock, which may run a little fast. */
-    private static long leastMs(long heldMs) {
-        return heldMs * 7 / 8;
+    long heardMs() {
+        return heardMs;
     }
 
-    private void prove(long agentMs, long heldMs) {
-        long atMs = Math.min(agentMs + heldMs, clock.nowMs());
-        if (atMs > provedMs) {
-            provedMs = atMs;
-            stampMs = agentMs;
+    /** When it last spoke after such a silence. */
+    long stallEndedMs() {
+        return stallEndedMs;
+    }
+
+    RoundTrips roundTrips() {
+        return roundTrips;
+    }
+
+    /** A frozen machine's clocks may all stand still, so only another's can show it. */
+    private void watchForSleep(Echo echo, long nowMs) {
+        long earliestMs = echo.getAgentMs() + leastMs(echo.getHeldMs());
+        long sinceLastMs = controllerMs == Long.MIN_VALUE ? 0 : leastMs(echo.getControllerMs() - controllerMs);
+        if (Math.max(earliestMs, spokeAfterMs + sinceLastMs) > nowMs + LEAST_SLEEP_MS) {
+            clock.noteSleep();
         }
+        controllerMs = echo.getControllerMs();
+        spokeAfterMs = Math.min(earliestMs, nowMs);
+    }
+
+    /** A span is on the controller's clock, which may run a little fast. */
+    private static long leastMs(long spanMs) {
+        return spanMs * 7 / 8;
     }
 }

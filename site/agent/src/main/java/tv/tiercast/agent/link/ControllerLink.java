@@ -1,5 +1,10 @@
 package tv.tiercast.agent.link;
 
+import java.util.Map;
+import java.util.TreeMap;
+import tv.tiercast.protocol.site.Question;
+import tv.tiercast.protocol.site.Presence;
+import tv.tiercast.protocol.site.ToSite;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -33,10 +38,13 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     static final int UNKNOWN = -1;
     private static final long CONGESTED_BYTES = 4 << 20;
 
-    /** A controller speaks every 100 ms, and TCP repeats a lost segment after 200 ms or more. */
-    private static final long STALL_MS = SiteProtocol.UNHEARD_MS;
+    /** TCP repeats a lost segment after 200 ms or more. */
+    private static final long STALL_MS = 250;
 
-    /** Longer than a heartbeat, its echo and a usual round trip take together. */
+    /** TCP has then backed off so far that a new link is quicker, once the path is mended. */
+    private static final long UNANSWERED_MS = 3_000;
+
+    /** Longer than the wait for a question, and its answer, take together. */
     private static final long BEHIND_MS = 500;
 
     /** A frame is read only when it is whole, so its first messages should not wait for many more. */
@@ -62,10 +70,12 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     /** The last catalog that it has named and that has come. */
     Controllers.@Nullable Fetched catalog;
 
-    long stallEndedMs;
     long openedMs;
-    private long presenceMs;
+    private long checkInAtMs;
     private long connections;
+
+    /** By site: the revisions that it has sent since the last question. */
+    private final Map<Integer, Long> revisions = new TreeMap<>();
 
     private final List<FromSite> summaries = new ArrayList<>();
     private int batchBytes;
@@ -93,12 +103,15 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return link != null && link.carrier().queuedBytes() < CONGESTED_BYTES;
     }
 
-    /** A summary shows that its site's owner is alive, so it waits behind no backlog. No decision waits for link states. */
+    /** A summary tells which site's owner this is, so it waits behind no backlog. No decision waits for link states. */
     @Override
     public void send(FromSite message) {
         Link link = link();
         if (link == null) {
             return;
+        }
+        if (message.hasAppend() || message.hasClaim()) {
+            echoes.expectEcho(clock.nowMs());
         }
         if (message.hasSummary() && link.hasBacklog()) {
             if (summaries.isEmpty()) {
@@ -131,9 +144,44 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return sentMs >= openedMs && !echoes.hasRead(sentMs) && echoes.lagMs() > BEHIND_MS;
     }
 
-    /** What the link brings now was sent no earlier than this. A probe's echo cannot show that, since it overtakes frames. */
+    /** What the link brings now was sent no earlier than this. */
     public long framesSinceMs() {
         return echoes.framesSinceMs();
+    }
+
+    /**
+     * Asks a controller that owes something often, and an idle one seldom. Returns when to call it again, unless it is given
+     * work sooner.
+     */
+    long keepInTouch(boolean owesCatalog, long nowMs) {
+        Link link = link();
+        if (link == null) {
+            return ControllerEchoes.NEVER;
+        }
+        if (nowMs - Math.max(echoes.unansweredSinceMs(), clock.runningSinceMs(nowMs)) > UNANSWERED_MS) {
+            link.abort();
+        } else if (nowMs >= checkInAtMs || owesCatalog || echoes.overtook() || echoes.lagMs() > SiteProtocol.ASK_MS) {
+            askUnlessWithin(SiteProtocol.ASK_MS, nowMs);
+        }
+        return checkInAtMs;
+    }
+
+    void askUnlessWithin(long gapMs, long nowMs) {
+        if (echoes.mayAsk(gapMs, nowMs)) {
+            ask(nowMs);
+        }
+    }
+
+    void ask(long nowMs) {
+        Link link = link();
+        if (link != null) {
+            Question.Builder question =
+                    Question.newBuilder().setShards(controllers.shardBits()).putAllRevisions(revisions);
+            revisions.clear();
+            link.send(AgentFrame.newBuilder().setQuestion(question).setNowMs(nowMs).build().toByteArray(), Precedence.AHEAD);
+            echoes.onAsked(nowMs);
+            checkInAtMs = nowMs + clock.jitter(SiteProtocol.IDLE_LINK_MS, 0.125);
+        }
     }
 
     void handBack(SealedCatalog kept) {
@@ -152,7 +200,6 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     void refuseAnotherCluster() {
         requireNonNull(link())
                 .send(AgentFrame.newBuilder().setOfAnotherCluster(true).build().toByteArray());
-        echoes.forgetKey();
         refuse(KeptSettings.OF_ANOTHER_CLUSTER);
     }
 
@@ -180,11 +227,11 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     }
 
     @Override
-    boolean write(Link link, List<FromSite> messages) {
-        link.send(frameOf(messages), messages.isEmpty() ? Precedence.AHEAD : Precedence.IN_TURN);
+    void write(Link link, List<FromSite> messages) {
+        link.send(frameOf(messages));
         batchBytes = 0;
-        if (messages.isEmpty() || !link.hasBacklog()) {
-            return true;
+        if (!link.hasBacklog()) {
+            return;
         }
         Queue<Long> frames = backlog;
         long queuedMs = link.loop().nowMs();
@@ -195,7 +242,6 @@ public final class ControllerLink extends BatchedLink<FromSite> {
                         Math.min(LAST_PIECES_MS, link.loop().nowMs() - queuedMs),
                         MILLISECONDS,
                         () -> frames.remove(beganMs)));
-        return false;
     }
 
     private byte[] frameOf(List<FromSite> messages) {
@@ -226,24 +272,36 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             return;
         }
         onRevocations(frame.getRevocationsList());
-        if (frame.hasProbeKey()) {
-            echoes.onKey(frame.getProbeKey(), requireNonNull(link()).dialled());
+        echoes.onHeard(heardMs());
+        boolean newest = !frame.hasEcho() || echoes.onEcho(frame.getEcho(), frame.hasPresence());
+        if (newest && frame.hasPresence()) {
+            take(frame.getPresence());
+        } else if (newest && frame.getEcho().hasShard()) {
+            shards.put(frame.getEcho().getShard().getShard(), frame.getEcho().getShard());
         }
-        if (frame.hasEcho()) {
-            echoes.onEcho(frame.getEcho());
-        }
-        if (frame.hasPresence()) {
-            stallEndedMs = presenceMs != 0 && heardMs() - presenceMs > STALL_MS ? heardMs() : stallEndedMs;
-            presenceMs = heardMs();
-            id = frame.getPresence().getController();
-            shards.clear();
-            frame.getPresence().getShardsList().forEach(shard -> shards.put(shard.getShard(), shard));
-            // A controller that serves nothing may be alone with a wrong clock.
-            if (shards.values().stream().anyMatch(ShardPresence::getServed)) {
-                clock.onWallTime(id, frame.getPresence().getWallMs());
+        // One that is too old to vouch for itself is left to be repeated.
+        if (heardMs() - framesSinceMs() < SiteProtocol.LEASE_MS) {
+            for (ToSite message : frame.getMessagesList()) {
+                if (message.hasDeclared()) {
+                    revisions.merge(message.getSite(), message.getDeclared().getRevision(), Math::max);
+                }
             }
         }
-        controllers.onFrame(this, frame);
+        controllers.onFrame(this, frame, newest);
+    }
+
+    private void take(Presence presence) {
+        id = presence.getController();
+        shards.clear();
+        boolean serves = false;
+        for (ShardPresence shard : presence.getShardsList()) {
+            shards.put(shard.getShard(), shard);
+            serves |= shard.getServed();
+        }
+        // A controller that serves nothing may be alone with a wrong clock.
+        if (serves) {
+            clock.onWallTime(id, presence.getWallMs());
+        }
     }
 
     @Override
@@ -252,7 +310,11 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         batchBytes = 0;
         backlog = new ArrayDeque<>(0);
         openedMs = up ? clock.nowMs() : openedMs;
-        presenceMs = 0;
+        checkInAtMs = 0;
+        revisions.clear();
+        if (up) {
+            echoes.onNewLink();
+        }
         shards.clear();
         topologyVersion = UNKNOWN;
         topology = null;

@@ -1,5 +1,9 @@
 package tv.tiercast.agent.link;
 
+import java.util.stream.IntStream;
+import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.runtime.Redialer;
+import tv.tiercast.protocol.SiteProtocol;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,27 +27,32 @@ import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 
-/** A lane's links to the controllers. It starts from a few seeds and follows the cluster's topology from there. */
+/** A lane's links to the controllers. It starts from a few seeds, and follows the cluster's topology to the replicas of its sites' shards. */
 public final class Controllers {
     /** Hears the controllers. */
     public interface Listener {
         void onSiteMessage(ControllerLink from, ToSite message);
 
         /** Runs on the worker before {@link #onConfig}, which should then take no time. */
-        void prepare(NetworkConfig config);
+        default void prepare(NetworkConfig config) {}
 
         void onConfig(NetworkConfig config);
 
         /** The catalog to keep for controllers that lose it. */
-        void onKeptCatalog(SealedCatalogs catalog);
+        default void onKeptCatalog(SealedCatalogs catalog) {}
 
         void onRoutesChanged();
 
         /** For each site, that of the cluster to which it belongs. */
         Stream<OptionalLong> foundings();
 
-        void onTopology(Topology topology);
+        default void onTopology(Topology topology) {}
     }
+
+    /** After so long without a shard's service, all controllers are dialled, since its replicas may have moved. */
+    private static final long SEARCH_AFTER_MS = 3_000;
+
+    private static final long LONGEST_REDIAL_MS = 1_000;
 
     record Fetched(CatalogNotice notice, NetworkConfig config) {}
 
@@ -53,12 +62,18 @@ public final class Controllers {
     private final UnaryOperator<Address> routes;
 
     private final Listener listener;
-    private final DatagramPort probes;
+    private final SiteSet sites;
     private final KeptCatalog catalog = new KeptCatalog();
     private final CatalogFetcher<ControllerLink> fetcher;
     private boolean hasCatalog;
     private List<ControllerLink> links = List.of();
     private List<ShardRoute> shards;
+
+    /** Those that hold any of the sites. */
+    private List<ShardRoute> own = List.of();
+
+    private long shardBits;
+    private boolean searching;
     private Topology topology = Topology.getDefaultInstance();
 
     /** Catalogs are unpacked on the worker. */
@@ -67,6 +82,7 @@ public final class Controllers {
             Loop loop,
             Executor worker,
             SiteClock clock,
+            SiteSet sites,
             UnaryOperator<Address> routes,
             Listener listener) {
 
@@ -76,9 +92,8 @@ public final class Controllers {
         this.routes = routes;
         this.listener = listener;
         this.fetcher = new CatalogFetcher<>(loop, worker, new Catalogs());
-        this.shards = List.of(new ShardRoute(0, clock.nowMs()));
-        this.probes = network.bind(new Address("0.0.0.0", 0), loop, (from, data, length) -> onDatagram(data, length));
-        probes.markAsControl();
+        this.shards = List.of(new ShardRoute(0, new ShardContact(clock, clock.nowMs())));
+        this.sites = sites;
     }
 
     public void start(List<Address> seeds) {
@@ -89,11 +104,33 @@ public final class Controllers {
         return shards.get(site % shards.size());
     }
 
-    /** Call it at every tick. */
-    public void probe(long nowMs) {
-        for (ShardRoute shard : shards) {
-            shard.probe(probes, nowMs);
+    /** Puts the questions that are due. Call it when it says, and at least every 100 ms. */
+    public long ask(long nowMs) {
+        long dueMs = Long.MAX_VALUE;
+        boolean lost = false;
+        for (ShardRoute shard : own) {
+            dueMs = Math.min(dueMs, shard.ask(nowMs));
+            lost |= nowMs - Math.max(shard.contact().servedMs(), clock.runningSinceMs(nowMs)) > SEARCH_AFTER_MS;
         }
+        boolean fetching = false;
+        for (ControllerLink link : links) {
+            boolean owes = fetcher.owesCatalog(link);
+            dueMs = Math.min(dueMs, link.keepInTouch(owes, nowMs));
+            fetching |= owes;
+        }
+        if (fetching) {
+            fetcher.advanceAll();
+        }
+        if (lost != searching) {
+            searching = lost;
+            relink();
+        }
+        return dueMs;
+    }
+
+    /** The open links, to all controllers together. */
+    public int linkCount() {
+        return (int) links.stream().filter(link -> link.link() != null).count();
     }
 
     public void flush(long nowMs) {
@@ -121,7 +158,12 @@ public final class Controllers {
         return catalog.get().getCatalogsList().stream().findFirst().map(SealedCatalog::getConfig);
     }
 
-    void onFrame(ControllerLink from, ControllerFrame frame) {
+    long shardBits() {
+        return shardBits;
+    }
+
+    /** @param newest no later frame has overtaken it, so that it speaks of the present */
+    void onFrame(ControllerLink from, ControllerFrame frame, boolean newest) {
         // The sites may learn whose they are, from the forwarder or by a grant, after the notice has come.
         CatalogNotice notice = frame.hasCatalog() ? frame.getCatalog() : from.notice;
         if (notice != null && (frame.hasCatalog() || frame.hasPresence())) {
@@ -142,17 +184,29 @@ public final class Controllers {
         if (hasCatalog || !fetcher.awaitsCatalogOf(from)) {
             takeTopology(from);
         }
-        shards.forEach(ShardRoute::listen);
+        // Before the messages, whose sites may act on the lease at once.
+        if (newest && (frame.hasPresence() || frame.hasTopology())) {
+            onHeard(from);
+        } else if (newest && frame.getEcho().hasShard()) {
+            onHeardOf(frame.getEcho().getShard().getShard(), from);
+        }
         for (ToSite message : frame.getMessagesList()) {
             fetcher.onMessage(from, message);
         }
-        if (frame.hasPresence() || frame.hasTopology()) {
-            onHeard(from);
+    }
+
+    private void onHeardOf(int number, ControllerLink from) {
+        if (number >= 0 && number < shards.size()) {
+            ShardRoute shard = shards.get(number);
+            shard.heard(from, from.heardMs());
+            if (!shard.isConfirmedBy(from)) {
+                review();
+            }
         }
     }
 
     private void onHeard(ControllerLink from) {
-        shards.forEach(shard -> shard.heard(from, from.heardMs()));
+        (own.isEmpty() ? shards : own).forEach(shard -> shard.heard(from, from.heardMs()));
         review();
     }
 
@@ -194,11 +248,6 @@ public final class Controllers {
         listener.onKeptCatalog(catalog.get());
     }
 
-    private void onDatagram(byte[] data, int length) {
-        links.forEach(link -> link.echoes.onDatagram(data, length));
-        shards.forEach(ShardRoute::listen);
-    }
-
     /** The link has opened or closed. */
     void onLink(ControllerLink link) {
         fetcher.onClose(link);
@@ -207,7 +256,7 @@ public final class Controllers {
 
     private void review() {
         boolean changed = false;
-        for (ShardRoute shard : shards) {
+        for (ShardRoute shard : own) {
             changed |= shard.review();
         }
         if (changed) {
@@ -219,28 +268,35 @@ public final class Controllers {
         if (next.equals(topology) || next.getShardCount() < 1 || next.getControllersCount() == 0) {
             return;
         }
-        Map<Topology.Controller, ControllerLink> wanted = new LinkedHashMap<>();
-        next.getControllersList().forEach(controller -> wanted.put(controller, linkTo(controller)));
-        List<ControllerLink> before = links;
-        links = List.copyOf(wanted.values());
         topology = next;
         if (shards.size() != next.getShardCount()) {
-            List<ShardRoute> made = new ArrayList<>();
-            for (int number = 0; number < next.getShardCount(); number++) {
-                made.add(new ShardRoute(number, shards.get(0).servedMs()));
-            }
-            shards = made;
+            long servedMs = (own.isEmpty() ? shards : own).get(0).contact().servedMs();
+            shards = IntStream.range(0, next.getShardCount())
+                    .mapToObj(number -> new ShardRoute(number, new ShardContact(clock, servedMs)))
+                    .toList();
+            own = sites.stream().mapToObj(this::shardOf).distinct().toList();
+            shardBits = own.stream().mapToLong(shard -> SiteProtocol.bitOf(shard.number)).reduce(0, (a, b) -> a | b);
         }
-        for (int number = 0; number < shards.size(); number++) {
-            int shard = number;
-            shards.get(shard)
-                    .setReplicas(wanted.entrySet().stream()
-                            .filter(entry -> entry.getKey().getShardsList().contains(shard))
-                            .map(Map.Entry::getValue)
-                            .toList());
+        relink();
+        listener.onTopology(next);
+    }
+
+    private void relink() {
+        Map<Topology.Controller, ControllerLink> wanted = new LinkedHashMap<>();
+        for (Topology.Controller controller : topology.getControllersList()) {
+            if (searching || own.stream().anyMatch(shard -> controller.getShardsList().contains(shard.number))) {
+                wanted.put(controller, linkTo(controller));
+            }
+        }
+        List<ControllerLink> before = links;
+        links = List.copyOf(wanted.values());
+        for (ShardRoute shard : own) {
+            shard.setReplicas(wanted.entrySet().stream()
+                    .filter(entry -> entry.getKey().getShardsList().contains(shard.number))
+                    .map(Map.Entry::getValue)
+                    .toList());
         }
         before.stream().filter(link -> !links.contains(link)).forEach(ControllerLink::close);
-        listener.onTopology(next);
     }
 
     /** A seed that already reaches the controller is kept, whatever name it goes by. */
@@ -259,7 +315,7 @@ public final class Controllers {
 
     private ControllerLink dial(Address address) {
         ControllerLink link = new ControllerLink(address, clock, this);
-        link.dial(network, routes.apply(address), loop, network.paced(link));
+        link.dial(network, new Redialer(network, routes.apply(address), loop, SiteProtocol.DEAD_LINK_MS, () -> LONGEST_REDIAL_MS, network.paced(link)));
         return link;
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import tv.tiercast.runtime.Redialer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -30,6 +31,8 @@ import tv.tiercast.runtime.Release;
 /** A lane's link to its forwarder, and what it has learned of the forwarder's clock. */
 public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     private static final Logger LOG = LoggerFactory.getLogger(ForwarderLink.class);
+    private static final long HEARTBEAT_MS = 200;
+    private static final long SILENCE_MS = 3_000;
     private static final long DOWN_AFTER_MS = 1_500;
 
     public static final long OVERDUE_MS = 500;
@@ -68,6 +71,7 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     /** Of the catalogs that the forwarder is taken to have. */
     private long savedTag;
 
+    private long sentMs;
     private boolean rosterSeen;
     private boolean clockKnown;
     private long offsetUs;
@@ -80,7 +84,17 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     }
 
     public void start(Network network, Address address, Loop loop) {
-        dial(network, address, loop, this);
+        dial(network, new Redialer(network, address, loop, SILENCE_MS, this));
+    }
+
+    /** Sends what has gathered, or else a heartbeat if one is due. */
+    @Override
+    public void flush(long nowMs) {
+        super.flush(nowMs);
+        Link link = link();
+        if (link != null && nowMs - sentMs >= HEARTBEAT_MS) {
+            write(link, List.of());
+        }
     }
 
     public boolean down(long nowMs) {
@@ -146,12 +160,12 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     }
 
     @Override
-    boolean write(Link link, List<ForwarderCall> calls) {
+    void write(Link link, List<ForwarderCall> calls) {
         link.send(ToForwarder.newBuilder()
                 .addAllCalls(renewal.pass(calls))
                 .build()
                 .toByteArray());
-        return true;
+        sentMs = clock.nowMs();
     }
 
     @Override

@@ -7,16 +7,14 @@ import tv.tiercast.protocol.SiteProtocol;
  * while its own hearing is steady, since otherwise the fault may be common to both.
  */
 public final class Hearing {
-    /** Each controller speaks every 100 ms. */
-    private static final long CONTROLLER_GAP_MS = SiteProtocol.PRESENCE_MS * 3 / 2;
     /** The forwarder speaks every 200 ms. */
     private static final long FORWARDER_GAP_MS = 600;
-    /** A longer step between two looks is our own delay, and the frames may be waiting in our sockets. */
-    private static final long LONGEST_STEP_MS = 12;
+
+    /** Two ticks and a half. */
+    private static final long LONGEST_STEP_MS = 25;
 
     private long lookedMs;
-    private long heardMs;
-    private long quietMs;
+    private boolean silent;
 
     private long servedSinceMs;
     private long forwarderSinceMs;
@@ -30,17 +28,17 @@ public final class Hearing {
 
     /** Call it every few milliseconds. */
     public void look(ShardRoute shard, ForwarderLink forwarder, long nowMs) {
-        long newestMs = shard.lastWordMs();
-        stallEndedMs = shard.stallEndedMs();
-        quietMs = newestMs > heardMs ? 0 : quietMs + Math.min(LONGEST_STEP_MS, nowMs - lookedMs);
-        heardMs = newestMs;
+        ShardContact contact = shard.contact();
+        // After our own delay, the answers may be waiting in our sockets.
+        silent = contact.isSilent(nowMs) && (silent || nowMs - lookedMs <= LONGEST_STEP_MS);
+        stallEndedMs = contact.stallEndedMs();
         cutOff = shard.cutOff(nowMs);
-        unheard = shard.isUnheard(forwarder.clock.runningSinceMs(nowMs), nowMs);
+        unheard = contact.isUnheard(forwarder.clock.runningSinceMs(nowMs), nowMs);
         heardSinceMs = isCutOff() || lookedMs == 0 ? nowMs : heardSinceMs;
-        surelyCutOff = cutOff && (surelyCutOff || !forwarder.clock.catchingUp(nowMs));
+        surelyCutOff = cutOff && (surelyCutOff || !(forwarder.clock.catchingUp(nowMs) || contact.awaitsFirstAnswer(nowMs)));
         connectedSinceMs = cutOff || lookedMs == 0 ? nowMs : connectedSinceMs;
 
-        if (lookedMs == 0 || nowMs - shard.servedMs() >= CONTROLLER_GAP_MS) {
+        if (lookedMs == 0 || contact.isInDoubt(nowMs)) {
             servedSinceMs = nowMs;
         }
         if (nowMs - Math.min(lookedMs, forwarder.heardMs()) >= FORWARDER_GAP_MS) {
@@ -50,9 +48,9 @@ public final class Hearing {
         lookedMs = nowMs;
     }
 
-    /** Whether any controller has spoken lately, and the site is not cut off. The lane's own stall counts for neither. */
+    /** Whether a controller has answered in time, and the site is not cut off. The lane's own stall counts for neither. */
     public boolean inTouch() {
-        return quietMs < CONTROLLER_GAP_MS && !surelyCutOff;
+        return !silent && !surelyCutOff;
     }
 
     /** Whether the last look found everybody speaking as often as usual. */

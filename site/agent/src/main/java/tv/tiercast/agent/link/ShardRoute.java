@@ -10,37 +10,12 @@ import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.runtime.DatagramPort;
 
-/** How a lane reaches one shard: its replicas, the way to its leader, and whether it is served at all. */
+/** How a lane reaches one shard: its replicas, the way to its leader, and how long that takes. */
 public final class ShardRoute {
-    /** Replicas that speak but have no leader get this long to elect one. The promise is to notice within 2 s. */
-    private static final long UNSERVED_CUT_OFF_MS = SiteProtocol.CUT_OFF_MS - 2 * SiteProtocol.UNHEARD_MS;
-    /** Long enough for every link to lose a segment, and then its first repeat. */
-    private static final long SILENT_CUT_OFF_MS = 750;
-
-    /** Silence is measured against the others, so our own pause blames nobody. */
-    private static final long UNHEARD_AFTER_MS = SiteProtocol.UNHEARD_MS;
-
     /** What is left of a measurement's 5 s when it is planned with, less a margin for the way here. */
     private static final long SPARE_MS = 450;
     /** Surveyed further ahead, a viewer that reports every second is at times left with a lone report. */
     private static final long HARMLESS_AHEAD_MS = 1_400;
-
-    private static final long SILENCE_MS = SiteProtocol.LEASE_MS;
-
-    /** Time to read what has piled up during a silence. */
-    private static final long BACKLOG_MS = 250;
-
-    /** A presence is overdue. Probes then go at every tick, so that one gets through before anyone blames this agent. */
-    private static final long OVERDUE_MS = SiteProtocol.PRESENCE_MS * 11 / 10;
-
-    private static final long EAGER_PROBES_UNTIL_MS = SiteProtocol.UNHEARD_MS;
-    private static final long RENEW_AFTER_MS = SiteProtocol.LEASE_MS / 2;
-
-    private static final long RENEW_EVERY_MS = 30;
-
-    private static final long NEVER = Long.MAX_VALUE;
-    /** Within the 2 s in which a cut-off must be noticed, and longer than any round trip that a site can work with. */
-    private static final long LONGEST_UNPROVED_MS = SiteProtocol.CUT_OFF_MS - SiteProtocol.UNHEARD_MS;
 
     private static final long FIRST_HEDGE_MS = 50;
     private static final long LONGEST_FIRST_HEDGE_MS = 500;
@@ -48,26 +23,21 @@ public final class ShardRoute {
     /** The way to the leader. Any change to it may have lost messages in either direction. */
     public record Route(ControllerLink link, boolean relay, long connection, long term, int leader) {}
 
-    private final int number;
+    final int number;
     private List<ControllerLink> replicas = List.of();
     private List<ControllerLink> relays = List.of();
     private @Nullable Route route;
 
-    private long servedMs;
-    private long heardMs = NEVER;
-    private long datagramMs;
-    private long lastWordMs;
-    private long stallEndedMs;
-    private long silenceEndedMs;
+    private final ShardContact contact;
     private double usualWaitMs;
 
-    // The last time for which no replica's presence was read, beyond the usual gap.
-    private long lullMs;
-    private long lullEndedMs;
-
-    ShardRoute(int number, long servedMs) {
+    ShardRoute(int number, ShardContact contact) {
         this.number = number;
-        this.servedMs = servedMs;
+        this.contact = contact;
+    }
+
+    public ShardContact contact() {
+        return contact;
     }
 
     public List<ControllerLink> replicas() {
@@ -95,8 +65,7 @@ public final class ShardRoute {
     }
 
     public boolean cutOff(long nowMs) {
-        boolean lost = heardMs != NEVER && (route == null || nowMs - Math.max(heardMs, datagramMs) > SILENT_CUT_OFF_MS);
-        return lost || nowMs - servedMs > UNSERVED_CUT_OFF_MS;
+        return (contact.lastWordMs() != 0 && route == null) || contact.isLost(nowMs);
     }
 
     /**
@@ -105,30 +74,12 @@ public final class ShardRoute {
      */
     public boolean takesRequests(long nowMs) {
         // After our own pause, frames that waited in the sockets look new. Only an echo shows their age.
-        return route != null && nowMs - servedMs <= UNHEARD_AFTER_MS && !isUnheard(0, nowMs);
+        return route != null && !contact.isInDoubt(nowMs) && !contact.isUnheard(0, nowMs);
     }
 
-    /** Whether no replica has shown for too long that it reads our link, counting from no earlier than {@code sinceMs}. */
-    public boolean isUnheard(long sinceMs, long nowMs) {
-        long provedMs = 0;
-        for (ControllerLink replica : replicas) {
-            provedMs = Math.max(provedMs, replica.echoes.linkProvedMs());
-        }
-        return provedMs != 0 && nowMs - Math.max(provedMs, sinceMs) > LONGEST_UNPROVED_MS;
-    }
-
-    /** When a replica is last proved to have spoken; long ago if none has. */
-    public long leaseRenewedMs() {
-        long provedMs = 0;
-        for (ControllerLink replica : replicas) {
-            provedMs = Math.max(provedMs, replica.echoes.provedMs());
-        }
-        return provedMs;
-    }
-
-    /** Whether what the replicas say now may have waited through a silence, theirs or our own. */
-    public boolean mayBeReadingBacklog(long nowMs) {
-        return nowMs - heardMs > SILENCE_MS || nowMs - silenceEndedMs < BACKLOG_MS;
+    /** An append has not been answered in time, so the other replicas are asked who leads. */
+    public void onLateAnswer(long nowMs) {
+        contact.onLateReceipt(nowMs);
     }
 
     /** How long to wait for the leader before asking through a relay. It grows on a slow path or a busy cluster. */
@@ -157,7 +108,7 @@ public final class ShardRoute {
 
     /** How long a record may take to be stored, there and back. */
     public long storingMs() {
-        return route == null ? 0 : commitMs() + route.link().echoes.roundTripMs();
+        return route == null ? 0 : commitMs() + route.link().echoes.roundTrips().newestMs();
     }
 
     /** See {@link SiteWorld#diskMs}. */
@@ -179,57 +130,28 @@ public final class ShardRoute {
         usualWaitMs += (Math.min(waitMs, LONGEST_FIRST_HEDGE_MS) - usualWaitMs) / 32;
     }
 
-    /** When anything last came from a replica, by link or by datagram. */
-    public long lastWordMs() {
-        return lastWordMs;
-    }
-
-    /** When a replica's link last went on after a stall, as one does that loses segments. */
-    long stallEndedMs() {
-        return stallEndedMs;
-    }
-
-    /** Probes the replicas while their links say too little. Call it every few milliseconds. */
-    void probe(DatagramPort port, long nowMs) {
-
-        long quietMs = nowMs - lastWordMs;
-        boolean eager = quietMs >= OVERDUE_MS && quietMs < EAGER_PROBES_UNTIL_MS;
-        if (eager || nowMs - leaseRenewedMs() >= RENEW_AFTER_MS) {
-            for (ControllerLink replica : replicas) {
-                replica.echoes.probe(port, eager ? 1 : RENEW_EVERY_MS, nowMs);
-            }
-        }
-    }
-
-    /** Call it when anything has come from a controller. */
-    void listen() {
-        for (ControllerLink replica : replicas) {
-            datagramMs = Math.max(datagramMs, replica.echoes.datagramMs());
-            lastWordMs = Math.max(lastWordMs, Math.max(datagramMs, replica.heardMs()));
-            stallEndedMs = Math.max(stallEndedMs, replica.stallEndedMs);
-        }
-    }
-
-    long servedMs() {
-        return servedMs;
+    /** Puts the questions that are due, and returns when the next is. */
+    long ask(long nowMs) {
+        return contact.ask(route == null ? null : route.link(), nowMs);
     }
 
     void setReplicas(List<ControllerLink> links) {
         replicas = List.copyOf(links);
+        contact.setReplicas(replicas);
     }
 
     void heard(ControllerLink from, long nowMs) {
-        if (replicas.contains(from)) {
-            if (nowMs - heardMs > OVERDUE_MS) {
-                lullMs = nowMs - heardMs - SiteProtocol.PRESENCE_MS;
-                lullEndedMs = nowMs;
-            }
-            silenceEndedMs = nowMs - heardMs > SILENCE_MS ? nowMs : silenceEndedMs;
-            heardMs = nowMs;
-        }
-        if (from.presence(number).getServed()) {
-            servedMs = nowMs;
-        }
+        contact.onWord(from, from.presence(number).getServed(), nowMs);
+    }
+
+    /** Whether this controller's word leaves the route as it is, which spares a review for each receipt. */
+    boolean isConfirmedBy(ControllerLink from) {
+        ShardPresence said = from.presence(number);
+        return route != null
+                && !route.relay()
+                && route.link().equals(from)
+                && route.term() == said.getTerm()
+                && said.hasLeader();
     }
 
     /** Chooses the route again, and returns whether it changed. */
@@ -262,22 +184,15 @@ public final class ShardRoute {
         return true;
     }
 
+    /** Silence is measured against what the others have answered, so that a fault which all share changes no route. */
     private List<ControllerLink> heardReplicas() {
+        long answeredMs = contact.leaseRenewedMs();
         List<ControllerLink> heard = new ArrayList<>(replicas.size());
-        long latestMs = 0;
         for (ControllerLink link : replicas) {
-            if (link.link() != null && link.id != ControllerLink.UNKNOWN) {
+            if (link.link() != null && link.id != ControllerLink.UNKNOWN && !link.echoes.isSilentAt(answeredMs)) {
                 heard.add(link);
-                latestMs = Math.max(latestMs, heardButForLullMs(link));
             }
         }
-        long sinceMs = latestMs - UNHEARD_AFTER_MS;
-        heard.removeIf(link -> heardButForLullMs(link) < sinceMs);
         return heard;
-    }
-
-    /** One replica must be the first to speak after a lull. Taking the others for silent would make every site repeat, twice. */
-    private long heardButForLullMs(ControllerLink link) {
-        return link.heardMs() < lullEndedMs ? link.heardMs() + lullMs : link.heardMs();
     }
 }

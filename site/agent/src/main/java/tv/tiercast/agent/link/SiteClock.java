@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import tv.tiercast.runtime.Jitter;
 import java.util.function.LongSupplier;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
@@ -38,6 +39,11 @@ public final class SiteClock {
 
     public long nowMs() {
         return nowUs() / 1_000;
+    }
+
+    /** Takes up to this share off a wait. */
+    long jitter(long ms, double share) {
+        return Jitter.shorten(ms, share, loop.nowNanos());
     }
 
     /** Unix time by the controllers' clocks, or by this machine's until one of them has been heard. */

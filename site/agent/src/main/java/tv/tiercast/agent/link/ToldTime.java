@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import tv.tiercast.protocol.SiteProtocol;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -8,7 +9,7 @@ import java.util.stream.LongStream;
 /** The time of day as the controllers tell it to a lane. It goes by the middle clock, so one wrong one has no say. */
 final class ToldTime {
     /** A controller that is silent for this long, while another speaks, no longer counts. */
-    private static final long FORGET_MS = 5_000;
+    private static final long FORGET_MS = 2 * SiteProtocol.IDLE_LINK_MS;
 
     private record Reading(long offsetMs, long atMs) {}
 

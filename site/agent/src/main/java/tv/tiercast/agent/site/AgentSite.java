@@ -209,7 +209,7 @@ public final class AgentSite implements Standing {
         }
         boolean forwarderDown = lacksForwarder(nowMs);
         if (!lane.clock().catchingUp(nowMs)) {
-            wasCutOff = shard.cutOff(nowMs);
+            wasCutOff = shard.cutOff(nowMs) && (wasCutOff || !shard.contact().awaitsFirstAnswer(nowMs));
             forwarderWasDown = forwarderDown;
         }
         long dueMs = records.work(shard, forwarderDown, nowMs);
@@ -235,8 +235,8 @@ public final class AgentSite implements Standing {
         // The silence of our own stall is no obstacle, but one that was there before the stall stands until it is
         // disproved.
         boolean catchingUp = lane.clock().catchingUp(nowMs);
-        if ((shard().cutOff(nowMs) && (!catchingUp || wasCutOff))
-                || shard().isUnheard(lane.clock().runningSinceMs(nowMs), nowMs)) {
+        if ((shard().cutOff(nowMs) && (wasCutOff || !(catchingUp || shard().contact().awaitsFirstAnswer(nowMs))))
+                || shard().contact().isUnheard(lane.clock().runningSinceMs(nowMs), nowMs)) {
             return Reason.CUT_OFF;
         }
         return lacksForwarder(nowMs) && (!catchingUp || forwarderWasDown) ? Reason.FORWARDER_DOWN : null;
@@ -365,7 +365,7 @@ public final class AgentSite implements Standing {
     }
 
     public long controllersLastWordMs() {
-        return shard().lastWordMs();
+        return shard().contact().lastWordMs();
     }
 
     ShardRoute shard() {

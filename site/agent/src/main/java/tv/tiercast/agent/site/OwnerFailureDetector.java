@@ -27,7 +27,7 @@ final class OwnerFailureDetector implements AgentAddresses {
     /** Longer than an owner takes to dial the controllers again once a cut-off of the whole site has ended. */
     private static final long SERVED_MS = 3_000;
     /** Time for an owner on a busy machine to take its complaint back. It ends before that would refuse requests as cut off. */
-    private static final long CROSSING_MS = 500;
+    private static final long CROSSING_MS = 350;
 
     /** The same if our own links have been losing segments too. */
     private static final long SHARED_LOSS_MS = 3_000;
@@ -252,6 +252,9 @@ final class OwnerFailureDetector implements AgentAddresses {
     /** Whether the controllers' not hearing the owner could be the owner's fault alone. */
     boolean mayDoubtOwner() {
         Attendance owner = colleagues == null ? null : colleagues.owner();
+        if (owner != null && owner.getInTouch() && !owner.getUnheard() && !hearing.missesForwarder()) {
+            return false; // it hears only answers, so it is heard
+        }
         // Stalls of our own links do not explain an owner that is cut off while we never are.
         return owner == null
                 || Math.min(hearing.connectedForMs(), hearing.unstalledForMs()) >= SERVED_MS

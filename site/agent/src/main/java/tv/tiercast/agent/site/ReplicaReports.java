@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import tv.tiercast.agent.link.SummaryPace;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import tv.tiercast.agent.link.ControllerLink;
@@ -24,7 +25,7 @@ final class ReplicaReports {
 
     private final AgentSite site;
     private final Map<ControllerLink, Told> told = new LinkedHashMap<>(4);
-    private int summaries;
+    private final SummaryPace pace = new SummaryPace();
 
     ReplicaReports(AgentSite site) {
         this.site = site;
@@ -74,7 +75,7 @@ final class ReplicaReports {
         told.values().forEach(had -> had.inStep = false);
     }
 
-    /** Adds what the site's viewers and nodes have to say, and sends it. A replica that has missed one gets all of that. */
+    /** Adds what the site's viewers and nodes have to say, and sends it if that is news. A replica that has missed one gets all of that. */
     void send(SiteSummary.Builder summary) {
         summary.setSentBytes(site.vitals.sentBytes())
                 .setSentKbps(summary.getForwarderDown() ? 0 : site.vitals.sentKbps())
@@ -83,13 +84,14 @@ final class ReplicaReports {
         if (!site.audience.localRefusals().isEmpty()) {
             summary.setRefusalSeries(site.incarnation);
         }
-        if (++summaries % SiteVitals.ONE_IN == 0) {
+        if (pace.takeRoutine(site.lane.clock().nowMs())) {
             summary.addAllVitals(site.vitals.list());
         }
         FromSite news = header().setSummary(summary).build();
+        boolean isNews = pace.take(news);
         for (ControllerLink replica : site.shard().replicas()) {
             Told had = toldTo(replica);
-            if (replica.hasRoom()) {
+            if (replica.hasRoom() && (isNews || !had.inStep)) {
                 sendTo(replica, had.inStep ? news : whole(summary));
             }
             had.inStep = replica.hasRoom();

@@ -218,7 +218,11 @@ final class SiteRecords {
         site.serveViewers(delivered(), !forwarderDown, nowMs);
         reports.sayHelloIfDue(nowMs);
         takeTurn();
-        cuts.countObstacles(overloaded, site.ownership.owned() || actsForOwner(), nowMs);
+        boolean onDuty = site.ownership.owned() || actsForOwner();
+        cuts.countObstacles(overloaded, onDuty, nowMs);
+        if (overloaded && onDuty && steward.obstacleToCut() == FallbackObstacle.OUT_OF_TOUCH) {
+            shard.contact().hurry(nowMs);
+        }
         tell(nowMs);
         summaryDue |= newPeriod || site.keyring.version() != reportedKeysVersion;
         boolean owesSummary = summaryDue && site.ownership.owned();

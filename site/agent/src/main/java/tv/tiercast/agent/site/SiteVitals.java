@@ -16,9 +16,6 @@ import tv.tiercast.runtime.Release;
 
 /** What an owner tells the controllers of the site's nodes, and of the bytes that its forwarder sends. */
 final class SiteVitals {
-    /** They go in one of so many reports. */
-    static final int ONE_IN = 4;
-
     private final NodeVitals.Builder own =
             NodeVitals.newBuilder().setRole("agent").setVersion(Release.VERSION);
     private Counters counters = Counters.getDefaultInstance();

@@ -53,9 +53,9 @@ final class StewardsWorld implements SiteWorld {
         ShardRoute shard = site.shard();
         return new Surroundings(
                 shard.takesRequests(nowMs) ? 0 : Long.MAX_VALUE,
-                nowMs - shard.leaseRenewedMs(),
+                nowMs - shard.contact().leaseRenewedMs(),
                 shard.cutOff(nowMs),
-                shard.mayBeReadingBacklog(nowMs),
+                shard.contact().mayBeReadingBacklog(nowMs),
                 records.fitness.obstacle(nowMs) != FallbackObstacle.NO_OBSTACLE,
                 records.actsForOwner(),
                 !records.isOpen() && records.witnesses.isAnyMissing());

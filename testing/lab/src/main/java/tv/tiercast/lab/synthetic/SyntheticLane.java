@@ -1,5 +1,12 @@
 package tv.tiercast.lab.synthetic;
 
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import tv.tiercast.agent.link.Controllers;
+import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.agent.link.ShardRoute;
+import tv.tiercast.agent.link.SiteClock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -22,11 +29,10 @@ import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteSet;
 
-/** Synthetic sites that share one loop and one link to each controller, as an agent's lane does. It wakes only
+/** Synthetic sites that share one loop and an agent's own links to the controllers. It wakes only
  * when something is due, since one process may play thousands. */
-final class SyntheticLane implements ControllerLinks.Listener {
-    /** Keeps site time positive, whatever the loop's clock starts from. */
-    private static final long CLOCK_START_MS = 100_000;
+final class SyntheticLane {
+    private static final long LONGEST_TICK_MS = 100;
 
     private static final long BEAT_NANOS = MILLISECONDS.toNanos(500);
     private static final long LEAST_BEAT_GAP_NANOS = MILLISECONDS.toNanos(10);
@@ -54,25 +60,57 @@ final class SyntheticLane implements ControllerLinks.Listener {
         }
     }
 
-    /** It greets the controllers for each site, and so is sent the sites' keys and settings. */
-    private final class Standby implements ControllerLinks.Listener {
-        final ControllerLinks links = new ControllerLinks(loop, this);
+    private final class Hearer implements Controllers.Listener {
+        private final boolean owns;
+
+        Hearer(boolean owns) {
+            this.owns = owns;
+        }
 
         @Override
-        public void onNewLink(int controller) {
-            inTurn.forEach(site -> links.toReplica(controller, site.standbysHello()));
+        public void onSiteMessage(ControllerLink from, ToSite message) {
+            if (!message.getError().isEmpty()) {
+                throw new OperationFailedException("a controller says: " + message.getError());
+            }
+            SyntheticSite site = sites.get(message.getSite());
+            if (owns && site != null) {
+                site.onMessage(from, message);
+                flush();
+            }
+        }
+
+        @Override
+        public void onConfig(NetworkConfig config) {
+            catalogs.computeIfAbsent(config.getVersion(), version -> Lineup.of(config));
+        }
+
+        @Override
+        public void onRoutesChanged() {
+            if (owns) {
+                inTurn.forEach(SyntheticSite::followRoute);
+                flush();
+            }
+        }
+
+        @Override
+        public Stream<OptionalLong> foundings() {
+            return Stream.empty();
         }
     }
 
     private final Platform platform;
     private final Loop loop;
-    private final long originMs;
+    private final SiteClock clock;
     private final Map<Long, Lineup> catalogs;
     private final SplittableRandom random;
     private final Map<Integer, SyntheticSite> sites = new TreeMap<>();
     private final List<SyntheticSite> inTurn;
-    private final ControllerLinks links;
-    private final List<ControllerLinks> standing = new ArrayList<>();
+    private final SiteSet members;
+    private final Controllers links;
+
+    /** The owner's, and then those of each standby, which only greets the controllers and stays in touch. */
+    private final List<Controllers> agents = new ArrayList<>();
+
     private Tally tally = new Tally(Long.MAX_VALUE);
     private long nextBeatNanos;
     private int beats;
@@ -81,8 +119,9 @@ final class SyntheticLane implements ControllerLinks.Listener {
     SyntheticLane(Platform platform, Loop loop, Map<Long, Lineup> catalogs, Population population, int[] ids) {
         this.platform = platform;
         this.loop = loop;
-        this.links = new ControllerLinks(loop, this);
-        this.originMs = loop.nowMs() - CLOCK_START_MS;
+        this.clock = new SiteClock(platform, loop);
+        this.members = SiteSet.of(IntStream.of(ids));
+        this.links = newAgent(true);
         this.catalogs = catalogs;
         this.random = population.random("synthetic-lane", ids[0]);
         for (int id : ids) {
@@ -92,12 +131,13 @@ final class SyntheticLane implements ControllerLinks.Listener {
     }
 
     void start(List<Address> controllers, int standbys) {
-        links.dial(platform.network(), loop, controllers);
         for (int i = 0; i < standbys; i++) {
-            Standby standby = new Standby();
-            standing.add(standby.links);
-            standby.links.dial(platform.network(), loop, controllers);
+            newAgent(false);
         }
+        loop.execute(() -> {
+            agents.forEach(agent -> agent.start(controllers));
+            tick();
+        });
         nextBeatNanos = nowNanos() + random.nextLong(BEAT_NANOS / inTurn.size());
         loop.execute(this::beat);
     }
@@ -111,7 +151,7 @@ final class SyntheticLane implements ControllerLinks.Listener {
     void atSites(SiteSet chosen, Consumer<SyntheticSite> action) {
         loop.execute(() -> {
             inTurn.stream().filter(site -> chosen.contains(site.id)).forEach(action);
-            links.flush();
+            flush();
         });
     }
 
@@ -148,27 +188,26 @@ final class SyntheticLane implements ControllerLinks.Listener {
     }
 
     long siteNowMs() {
-        return loop.nowMs() - originMs;
+        return clock.nowMs();
     }
 
     Platform platform() {
         return platform;
     }
 
-    ControllerLinks links() {
-        return links;
+    /** The owner's way to a site's shard. */
+    ShardRoute shardOf(int site) {
+        return links.shardOf(site);
     }
 
-    /** A standby's hello leaves with its next heartbeat. */
-    void sayHello(SyntheticSite site) {
-        links.toReplicas(site.hello());
-        standing.forEach(standby -> standby.toReplicas(site.standbysHello()));
+    /** The owner comes first. */
+    List<Controllers> agents() {
+        return agents;
     }
 
     /** The open links, to all controllers together. */
     int linkCount() {
-        return links.count()
-                + standing.stream().mapToInt(ControllerLinks::count).sum();
+        return agents.stream().mapToInt(Controllers::linkCount).sum();
     }
 
     @Nullable
@@ -179,7 +218,7 @@ final class SyntheticLane implements ControllerLinks.Listener {
     void at(long siteMs, Runnable action) {
         loop.schedule(Math.max(1, siteMs - siteNowMs()), MILLISECONDS, () -> {
             action.run();
-            links.flush();
+            flush();
         });
     }
 
@@ -190,7 +229,7 @@ final class SyntheticLane implements ControllerLinks.Listener {
             inTurn.get(beats).beat();
             beats = (beats + 1) % inTurn.size();
         }
-        links.flush();
+        flush();
         loop.schedule(Math.max(LEAST_BEAT_GAP_NANOS, nextBeatNanos - nowNanos), NANOSECONDS, this::beat);
     }
 
@@ -199,32 +238,27 @@ final class SyntheticLane implements ControllerLinks.Listener {
         if (!stream.playAndIsOver(nowNanos)) {
             loop.schedule(Math.max(LEAST_ZAP_GAP_NANOS, stream.nextNanos - nowNanos), NANOSECONDS, () -> zap(stream));
         }
-        links.flush();
+        flush();
     }
 
-    @Override
-    public void onCatalog(NetworkConfig config) {
-        catalogs.computeIfAbsent(config.getVersion(), version -> Lineup.of(config));
+    private Controllers newAgent(boolean owns) {
+        Controllers agent = new Controllers(platform.network(), loop, loop, clock, members, address -> address, new Hearer(owns));
+        agents.add(agent);
+        return agent;
     }
 
-    @Override
-    public void onNewLink(int controller) {
-        inTurn.forEach(site -> links.toReplica(controller, site.hello()));
-    }
-
-    @Override
-    public void onMessage(ToSite message) {
-        if (!message.getError().isEmpty()) {
-            throw new OperationFailedException("a controller says: " + message.getError());
+    private void tick() {
+        long nowMs = clock.tick();
+        long dueMs = nowMs + LONGEST_TICK_MS;
+        for (Controllers agent : agents) {
+            dueMs = Math.min(dueMs, agent.ask(nowMs));
         }
-        SyntheticSite site = sites.get(message.getSite());
-        if (site != null) {
-            site.onMessage(message);
-        }
+        flush();
+        loop.schedule(Math.max(1, dueMs - nowMs), MILLISECONDS, this::tick);
     }
 
-    @Override
-    public void onNewLeader(int shard) {
-        inTurn.stream().filter(site -> links.shardOf(site.id) == shard).forEach(SyntheticSite::onNewLeader);
+    private void flush() {
+        long nowMs = clock.nowMs();
+        agents.forEach(agent -> agent.flush(nowMs));
     }
 }

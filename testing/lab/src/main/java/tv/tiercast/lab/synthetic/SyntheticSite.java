@@ -1,5 +1,12 @@
 package tv.tiercast.lab.synthetic;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Objects;
+import tv.tiercast.agent.link.Controllers;
+import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.agent.link.ShardRoute;
+import tv.tiercast.agent.link.SummaryPace;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.OptionalLong;
@@ -37,7 +44,6 @@ final class SyntheticSite implements SyntheticWorld {
     private static final int MOST_UNPLANNED = 128;
     private static final int JOIN_WINDOW = 256;
     private static final int BEATS_PER_HELLO = 60;
-    private static final int BEATS_PER_VITALS = 4;
     private static final long UNTIMED = Long.MIN_VALUE;
 
     final int id;
@@ -47,6 +53,12 @@ final class SyntheticSite implements SyntheticWorld {
     private final InstantForwarder forwarder = new InstantForwarder();
     private final TimedRequests requests = new TimedRequests();
     private final TimedStores stores = new TimedStores();
+    private final SummaryPace summaries = new SummaryPace();
+
+    /** The connection on which each replica has had a hello, from the owner or from a standby. */
+    private final Map<ControllerLink, Long> greeted = new HashMap<>();
+
+    private ShardRoute.@Nullable Route route;
     private SiteTerms.@Nullable Wanted settings;
     private long clockId;
     private long keysVersion;
@@ -86,8 +98,9 @@ final class SyntheticSite implements SyntheticWorld {
     /** Called twice a second. */
     void beat() {
         if (++beats % BEATS_PER_HELLO == 0) {
-            lane.sayHello(this);
+            greeted.clear();
         }
+        greet();
         if (isOpen()) {
             audience.survey(clockId, steward.tableVersion(), nowMs());
         }
@@ -95,17 +108,25 @@ final class SyntheticSite implements SyntheticWorld {
         sendSummary();
     }
 
-    FromSite hello() {
-        return withKept(header()).setHello(SiteHello.getDefaultInstance()).build();
+    void followRoute() {
+        ShardRoute.Route now = lane.shardOf(id).route();
+        if (!Objects.equals(now, route)) {
+            route = now;
+            greet();
+            steward.onNewLeader();
+            advance();
+        }
     }
 
-    FromSite standbysHello() {
-        return hello().toBuilder().clearClockId().build();
-    }
-
-    void onNewLeader() {
-        steward.onNewLeader();
-        advance();
+    private void greet() {
+        for (Controllers agent : lane.agents()) {
+            for (ControllerLink replica : agent.shardOf(id).replicas()) {
+                if (replica.hasRoom() && !Objects.equals(greeted.put(replica, replica.connection()), replica.connection())) {
+                    FromSite.Builder hello = withKept(header()).setHello(SiteHello.getDefaultInstance());
+                    replica.send((agent.equals(lane.agents().get(0)) ? hello : hello.clearClockId()).build());
+                }
+            }
+        }
     }
 
     void zap(int channel, long dueNanos) {
@@ -130,7 +151,7 @@ final class SyntheticSite implements SyntheticWorld {
         sendSummary();
     }
 
-    void onMessage(ToSite message) {
+    void onMessage(ControllerLink from, ToSite message) {
         long revision = steward.knownRevision();
         keysVersion = Math.max(keysVersion, message.getKeys().getVersion());
         Lineup catalog = message.hasEntry() ? lane.catalog(message.getEntry().getConfigVersion()) : null;
@@ -154,8 +175,7 @@ final class SyntheticSite implements SyntheticWorld {
         }
         if (message.getWantLinkStates() != 0) {
             steward.reportDelivery();
-            lane.links()
-                    .toReplicas(header().setLinkStates(audience.linkStates().setId(message.getWantLinkStates()))
+            from.send(header().setLinkStates(audience.linkStates().setId(message.getWantLinkStates()))
                             .build());
         }
         advance();
@@ -204,23 +224,21 @@ final class SyntheticSite implements SyntheticWorld {
 
     @Override
     public boolean isAReplicaBusy() {
-        return lane.links().isLeaderBusy(id);
+        return lane.shardOf(id).isAReplicaBusy();
     }
 
     @Override
     public long diskMs() {
-        return lane.links().diskMs(id);
+        return lane.shardOf(id).diskMs();
     }
 
     @Override
     public void send(SiteClaim claim) {
-        lane.links()
-                .toLeader(withKept(header())
+        toLeader(withKept(header())
                         .setClockId(claim.getOwner().getClockId())
                         .setClaim(claim)
                         .setAttach(Attach.newBuilder()
-                                .setViewerAddress(claim.getOwner().getViewerAddress()))
-                        .build());
+                                .setViewerAddress(claim.getOwner().getViewerAddress())));
     }
 
     @Override
@@ -228,7 +246,7 @@ final class SyntheticSite implements SyntheticWorld {
         append.getStepsList().forEach(step -> stores.onSent(Steps.versionOf(step), lane.nowNanos()));
         lane.tally().appends++;
         lane.tally().repeats += repeat ? 1 : 0;
-        lane.links().toLeader(header().setAppend(append).build());
+        toLeader(header().setAppend(append));
     }
 
     @Override
@@ -331,14 +349,23 @@ final class SyntheticSite implements SyntheticWorld {
                 .setOpen(isOpen())
                 .setSentKbps(ledger.loadKbps());
         capacityKbps.ifPresent(summary::setLinkKbps);
-        if (beats % BEATS_PER_VITALS == 0 || !hasJoined()) {
+        if (summaries.takeRoutine(nowMs())) {
             summary.addVitalsBuilder().setRole("agent").setVersion(Release.VERSION);
         }
         if (isOpen() && settings != null) {
             summary.setShortage(
                     Shortage.of(settings.catalog(), ledger, measurements()).toMessage());
         }
-        lane.links().toReplicas(header().setSummary(summary).build());
+        FromSite message = header().setSummary(summary).build();
+        if (summaries.take(message)) {
+            lane.shardOf(id).replicas().forEach(replica -> replica.send(message));
+        }
+    }
+
+    private void toLeader(FromSite.Builder message) {
+        if (route != null) {
+            route.link().send(message.setRelay(route.relay()).build());
+        }
     }
 
     private boolean isOpen() {
