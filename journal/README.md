@@ -56,6 +56,7 @@ Read these first. They shaped the product most.
 - [planner-speed](planner-speed.md): A cut was made cheaper without changing its decisions.
 - [cheaper-admissions](cheaper-admissions.md): An index of claims makes a request under a binding budget a third cheaper.
 - [uplink-damping](uplink-damping.md): A site's hold grows when its uplink flaps.
+- [dividing-lines-less](dividing-lines-less.md): Screens keep their places on their lines between surveys, and an unchanged line is not divided again.
 - [room-for-a-surfer](room-for-a-surfer.md): The room of a viewer who steps through channels is kept for its next visit, within the promised wait.
 - [score-model](score-model.md): The score's formula was checked against ratings, and kept.
 - [what-the-site-holds](what-the-site-holds.md): When the ledger and the site disagree, the controllers plan from what the site holds.

@@ -63,9 +63,14 @@ final class LineDivision {
     static long loadKbps(
             List<LineScreen> screens, ToIntFunction<LineScreen> tierKbps, ToIntFunction<LineScreen> costKbps) {
         Long2IntOpenHashMap costs = new Long2IntOpenHashMap(screens.size());
-        screens.forEach(screen ->
-                costs.mergeInt(group(screen, tierKbps.applyAsInt(screen)), costKbps.applyAsInt(screen), Math::max));
-        return costs.values().intStream().asLongStream().sum();
+        long loadKbps = 0;
+        for (LineScreen screen : screens) {
+            long group = group(screen, tierKbps.applyAsInt(screen));
+            int moreKbps = Math.max(0, costKbps.applyAsInt(screen) - costs.get(group));
+            costs.addTo(group, moreKbps);
+            loadKbps += moreKbps;
+        }
+        return loadKbps;
     }
 
     /** The most that a screen could have for its share and so much more. */

@@ -1,6 +1,8 @@
 package tv.tiercast.core.link;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +40,12 @@ final class LineReports {
         screens.forEach(screen -> screen.filter.setLineLoad((int) Math.min(Integer.MAX_VALUE, loadKbps)));
         List<LineScreen> gauges = measured(true);
         List<LineScreen> paced = measured(false);
-        boolean overflows = paced.stream().allMatch(this::overflows);
+        boolean overflows = !any(paced, screen -> !overflows(screen));
         if (gauges.isEmpty() && (paced.size() < 2 || !overflows)) {
             return null;
         }
         LineRate rate = gauges.isEmpty() ? readOverflow(paced) : readCapacity(gauges, paced);
-        boolean narrow = gauges.stream().allMatch(screen -> screen.filter.kbps(0) < loadKbps);
+        boolean narrow = !any(gauges, screen -> screen.filter.kbps(0) >= loadKbps);
         for (LineScreen screen : paced) {
             if ((overflows && narrow) || (overflows(screen) && predatesRelief(screen))) {
                 screen.state = LinkState.of(Math.max(1, screen.heldKbps), 0);
@@ -58,7 +60,7 @@ final class LineReports {
         for (LineScreen screen : screens) {
             kbps = Math.max(kbps, screen.showsRoom ? screen.filter.bestGuessKbps(nowMs) : 0);
         }
-        return kbps > 0 && screens.stream().anyMatch(this::receivesAll) ? Math.max(kbps, loadKbps) : kbps;
+        return kbps > 0 && any(screens, this::receivesAll) ? Math.max(kbps, loadKbps) : kbps;
     }
 
     /** The most that reports of capacity support a raise to. */
@@ -116,14 +118,14 @@ final class LineReports {
 
     /** A screen that is between two reports may be the one with the best link, and while the line does not overflow there is no hurry. */
     static boolean awaitsAScreen(List<LineScreen> screens) {
-        return screens.stream().anyMatch(screen -> screen.state == LinkState.NONE && screen.heldKbps > 0)
-                && screens.stream().noneMatch(screen -> screen.isMeasured() && screen.filter.losesPackets());
+        return any(screens, screen -> screen.state == LinkState.NONE && screen.heldKbps > 0)
+                && !any(screens, screen -> screen.isMeasured() && screen.filter.losesPackets());
     }
 
     /** Whether its newest report is of a time before a mate was lowered, and so of a greater load. */
     private boolean predatesRelief(LineScreen screen) {
         long fromMs = screen.filter.measuredMs(0) - LossWindow.REPORT_COVERS_MS;
-        return screens.stream().anyMatch(mate -> !mate.equals(screen) && mate.filter.droppedMs() > fromMs);
+        return any(screens, mate -> !mate.equals(screen) && mate.filter.droppedMs() > fromMs);
     }
 
     private static long offerKbps(LinkFilter filter, int count) {
@@ -149,9 +151,23 @@ final class LineReports {
     }
 
     private List<LineScreen> measured(boolean byCapacity) {
-        return screens.stream()
-                .filter(screen -> screen.isMeasured() && screen.filter.reportsCapacity() == byCapacity)
-                .toList();
+        List<LineScreen> measured = new ArrayList<>(screens.size());
+        for (LineScreen screen : screens) {
+            if (screen.isMeasured() && screen.filter.reportsCapacity() == byCapacity) {
+                measured.add(screen);
+            }
+        }
+        return measured;
+    }
+
+    /** Every line is read at every survey, and a stream costs more than a home's few screens do. */
+    private static boolean any(List<LineScreen> screens, Predicate<LineScreen> test) {
+        for (int i = 0; i < screens.size(); i++) {
+            if (test.test(screens.get(i))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private int count(LineScreen screen) {

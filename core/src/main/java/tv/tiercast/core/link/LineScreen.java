@@ -5,6 +5,8 @@ import tv.tiercast.core.lineup.Lineup;
 
 /** One of the screens on a {@link SharedLine}, for the length of one survey. */
 public final class LineScreen {
+    static final int FACTS = 5;
+
     public final long viewer;
     final LinkFilter filter;
     final Ladder ladder;
@@ -76,6 +78,17 @@ public final class LineScreen {
     /** Once the line is divided, the state for the survey. */
     public int state() {
         return state;
+    }
+
+    /** With its ladder, these are all that a division reads of it. A rule that reads more must add it here. */
+    long fact(int index) {
+        return switch (index) {
+            case 0 -> viewer;
+            case 1 -> (long) heldKbps << Integer.SIZE | state;
+            case 2 -> (long) feed << Integer.SIZE | rank << 1 | (yieldsUnmeasured ? 1 : 0);
+            case 3 -> device;
+            default -> Double.doubleToRawLongBits(minScore);
+        };
     }
 
     boolean isAboveItsCeiling() {

@@ -1,16 +1,18 @@
 package tv.tiercast.core.link;
 
 import com.google.common.primitives.Ints;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.site.LineLimit;
 
 /**
  * The screens behind one port. This lowers each screen's ceiling to what it could have of the {@link LineRate}: its <em>due</em>
  * by a {@link LineDivision}, or more while others leave theirs unused. The ceilings need not fit together, since the planner is
- * given the line as a constraint. It keeps nothing between surveys.
+ * given the line as a constraint. Its result depends only on the rate and on the screens' {@link LineScreen#fact facts}.
  */
 public final class SharedLine {
     /** What is spare is split among so many at most. On a large line, few ride into a new group at once. */
@@ -24,14 +26,18 @@ public final class SharedLine {
     private SharedLine(List<LineScreen> screens, int ratedKbps, long nowMs) {
         this.screens = screens;
         // A mate's reports may be of its own Wi-Fi, so they lower a silent screen only for a higher priority.
-        int firstRank = screens.stream()
-                .filter(LineScreen::isMeasured)
-                .mapToInt(screen -> screen.rank)
-                .min()
-                .orElse(Priorities.COUNT);
+        int firstRank = Priorities.COUNT;
+        for (LineScreen screen : screens) {
+            firstRank = screen.isMeasured() ? Math.min(firstRank, screen.rank) : firstRank;
+        }
         boolean waits = ratedKbps == 0 && LineReports.awaitsAScreen(screens);
-        screens.forEach(screen -> screen.yieldsUnmeasured = ratedKbps > 0 || (screen.rank > firstRank && !waits));
-        this.movable = screens.stream().filter(LineScreen::isMovable).toList();
+        this.movable = new ArrayList<>(screens.size());
+        for (LineScreen screen : screens) {
+            screen.yieldsUnmeasured = ratedKbps > 0 || (screen.rank > firstRank && !waits);
+            if (screen.isMovable()) {
+                movable.add(screen);
+            }
+        }
         this.ratedKbps = ratedKbps;
         this.nowMs = nowMs;
     }
@@ -51,32 +57,43 @@ public final class SharedLine {
      * @param ratedKbps 0 if only reports say what the line carries
      */
     public static void divide(List<LineScreen> screens, int ratedKbps, long nowMs, Consumer<LineLimit> limits) {
+        divide(screens, ratedKbps, nowMs, new LastDivision(), limits);
+    }
+
+    /** The same for a line that is surveyed again and again. */
+    public static void divide(
+            List<LineScreen> screens, int ratedKbps, long nowMs, LastDivision last, Consumer<LineLimit> limits) {
         LineRate rate = ratedKbps > 0 ? LineRate.declared(ratedKbps) : new LineReports(screens, nowMs).read();
         if (rate != null) {
-            new SharedLine(screens, ratedKbps, nowMs).divide(rate, limits);
+            new SharedLine(screens, ratedKbps, nowMs).divide(rate, last, limits);
         }
     }
 
-    private void divide(LineRate rate, Consumer<LineLimit> limits) {
+    private void divide(LineRate rate, LastDivision last, Consumer<LineLimit> limits) {
         if (movable.isEmpty()) {
             return;
         }
         if (ratedKbps == 0) {
             movable.forEach(screen -> keepToRateOfGivingWay(screen, rate));
         }
+        if (sumKbps(LineScreen::allowedKbps) > rate.room().besideRaiseKbps()) {
+            last.repeatOr(() -> ration(rate), screens, rate, limits);
+        }
+    }
+
+    /** Returns the limit that the planner must be given, if any. */
+    private @Nullable LineLimit ration(LineRate rate) {
         long limitKbps = rate.room().besideRaiseKbps();
         movable.forEach(screen -> screen.dueKbps = screen.mostKbps());
         if (sumKbps(LineScreen::mostKbps) > limitKbps) {
             LineDivision division = new LineDivision(screens, rate.canLower());
             setDues(division, rate);
             if (offerTrials(rate)) {
-                return;
+                return null;
             }
             lendUnusedRoom(division, rate);
         }
-        if (sumKbps(LineScreen::allowedKbps) > limitKbps) {
-            limits.accept(limitOf(rate.room()));
-        }
+        return sumKbps(LineScreen::allowedKbps) > limitKbps ? limitOf(rate.room()) : null;
     }
 
     /** Room that comes and goes with the line's rate is not taken back at once. Room that a mate frees is. */

@@ -211,6 +211,7 @@ public final class Measurements {
 
     private void put(long viewer, int link) {
         int before = link == 0 ? links.remove(viewer) : links.put(viewer, link);
+        lines.onState(viewer, before, link);
         if (LinkState.isFresh(link)) {
             askers.onMeasured(viewer);
         }

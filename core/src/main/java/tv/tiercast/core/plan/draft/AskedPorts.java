@@ -15,26 +15,33 @@ final class AskedPorts {
     private record Name(String port, boolean reported) {}
 
     private final Map<Name, Port> byName = new LinkedHashMap<>(0);
+    private Map<Name, LineLimit> newest = new LinkedHashMap<>(0);
+    private long newestVersion;
 
     void add(SiteRequest request, long version) {
-        request.getLinesList()
-                .forEach(limit -> byName.put(new Name(limit.getPort(), limit.getReported()), new Port(limit, version)));
+        if (version != newestVersion) {
+            newestVersion = version;
+            newest = new LinkedHashMap<>(2);
+        }
+        for (LineLimit limit : request.getLinesList()) {
+            Name name = new Name(limit.getPort(), limit.getReported());
+            byName.put(name, new Port(limit, version));
+            newest.put(name, limit);
+        }
     }
 
     void onSurvey(long surveyedVersion) {
         byName.values().removeIf(port -> port.version <= surveyedVersion);
+        newestVersion = newestVersion <= surveyedVersion ? 0 : newestVersion;
     }
 
     boolean isEmpty() {
         return byName.isEmpty();
     }
 
-    /** Those of the requests in one record. */
+    /** Those of the requests in the record being planned. */
     List<LineLimit> in(long version) {
-        return byName.values().stream()
-                .filter(port -> port.version == version)
-                .map(Port::limit)
-                .toList();
+        return version == newestVersion ? List.copyOf(newest.values()) : List.of();
     }
 
     /** Those that have one of these viewers. */
@@ -43,8 +50,7 @@ final class AskedPorts {
                 ? List.of()
                 : byName.values().stream()
                         .map(Port::limit)
-                        .filter(limit ->
-                                limit.getViewerList().stream().anyMatch(viewer -> viewers.contains(viewer.longValue())))
+                        .filter(limit -> LineLimits.hasAny(limit, viewers::contains))
                         .toList();
     }
 }

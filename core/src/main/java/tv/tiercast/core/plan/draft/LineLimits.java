@@ -2,6 +2,7 @@ package tv.tiercast.core.plan.draft;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,10 +10,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.solve.Preference;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.LineLimit;
@@ -33,6 +36,9 @@ public final class LineLimits {
     private final Set<LineLimit> makingRoom = new LinkedHashSet<>(0);
     private final Set<LineLimit> givenUp = new LinkedHashSet<>(0);
 
+    /** All whose surveyed states draw them to a mate's group, and perhaps some more. */
+    private final LongSet riders = new LongOpenHashSet(0);
+
     private List<LineLimit> lines = List.of();
     /** No record has been planned with them yet. They may predate some requests. */
     private boolean newlySurveyed;
@@ -50,6 +56,15 @@ public final class LineLimits {
         linesByViewer = null;
         asked.onSurvey(surveyedVersion);
         caps.onSurvey(surveyedVersion);
+    }
+
+    /** Takes each state that a survey changes. */
+    public void onState(long viewer, int before, int link) {
+        if (LinkState.sharesGroup(link)) {
+            riders.add(viewer);
+        } else if (LinkState.sharesGroup(before)) {
+            riders.remove(viewer);
+        }
     }
 
     /** Takes the version that the ledger has once a plan is carried out. */
@@ -134,13 +149,22 @@ public final class LineLimits {
         draft.forEachViewer(seat -> seat.request != null, viewer -> changed.addAll(linesOf(viewer)));
         boolean any = false;
         for (LineLimit limit : newlySurveyed ? lines : changed) {
-            if (limit.getViewerList().stream().anyMatch(draft::ridesWithMate)) {
+            if (hasAny(limit, viewer -> riders.contains(viewer) && draft.ridesWithMate(viewer))) {
                 for (Seat seat : new DraftedLine(draft, limit).loneRiders()) {
                     any |= caps.pin(seat);
                 }
             }
         }
         return any;
+    }
+
+    static boolean hasAny(LineLimit limit, LongPredicate test) {
+        for (int i = 0; i < limit.getViewerCount(); i++) {
+            if (test.test(limit.getViewer(i))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean lowerAskers(Draft draft) {

@@ -66,13 +66,17 @@ public final class SilentViewerClaims {
         }
     }
 
-    /** Whether one of those is now measured. It says so once for each. */
-    boolean takeMeasured(Draft draft) {
-        return !missed.isEmpty()
-                && missed.removeIf((long viewer) -> {
-                    int slot = draft.ledger.slotOf(viewer);
-                    return slot != Ledger.NONE && LinkState.showsGoal(draft.linkAt(slot));
-                });
+    /** Whether one of those is now measured. It says so once for each. {@code changed} is null if any may be. */
+    boolean takeMeasured(Draft draft, @Nullable LongList changed) {
+        if (missed.isEmpty()) {
+            return false;
+        }
+        boolean any = false;
+        for (long viewer : changed == null ? missed.toLongArray() : changed.toLongArray()) {
+            int slot = missed.contains(viewer) ? draft.ledger.slotOf(viewer) : Ledger.NONE;
+            any |= slot != Ledger.NONE && LinkState.showsGoal(draft.linkAt(slot)) && missed.remove(viewer);
+        }
+        return any;
     }
 
     void startRecord() {

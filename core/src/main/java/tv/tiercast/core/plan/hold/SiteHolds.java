@@ -22,6 +22,8 @@ import tv.tiercast.protocol.site.UnheardCut;
  * in the site's records: the uplink's hold, who has a claim, and when requests were refused.
  */
 public final class SiteHolds {
+    /** An offer to a whole site of 50,000 takes up to 25 ms, and is then made at most twice a second. */
+    private static final int VIEWERS_PER_MS_OF_REST = 100;
 
     private final long clockId;
 
@@ -52,8 +54,11 @@ public final class SiteHolds {
 
     private long offeredToAllMs;
 
-    /** In this record, a claimant that has missed its turn is measured again. */
+    /** A claimant that has missed its turn is measured again, and has had no offer since. */
     private boolean claimantIsBack;
+
+    /** Such offers rest until then. After a takeover claimants come back all the time, and a record that raises admits nobody. */
+    private long restUntilMs;
 
     public SiteHolds(Ledger ledger) {
         Holds saved = ledger.holds().saved();
@@ -106,7 +111,7 @@ public final class SiteHolds {
         reviews.startAt(nowMs);
 
         fresh = nowFresh;
-        claimantIsBack = false;
+        claimantIsBack &= scarce;
         if (owesReview && !keepsRoomForSurfers()) {
             owesReview = false;
             reviews.hurry();
@@ -136,7 +141,7 @@ public final class SiteHolds {
     public void followLinks(Draft draft, @Nullable LongList changed) {
         if (changed == null || !changed.isEmpty()) {
             reviews.noteLinkChanges();
-            claimantIsBack |= silent.takeMeasured(draft);
+            claimantIsBack |= silent.takeMeasured(draft, changed);
         }
         silent.startRecord();
         if (scarce || draft.ledger.parked() > 0) {
@@ -232,11 +237,17 @@ public final class SiteHolds {
 
     /** Whether someone with a timer has been passed over for as long as it may be, or has missed a wave unmeasured. */
     public boolean isRaiseDue() {
-        return fresh && (claimantIsBack || nowMs >= nextRaiseMs());
+        return fresh && nowMs >= nextRaiseMs();
+    }
+
+    /** Uplink has been offered to the whole site, in a draft that stands. */
+    public void noteOffer(Ledger ledger) {
+        claimantIsBack = false;
+        restUntilMs = nowMs + ledger.size() / VIEWERS_PER_MS_OF_REST;
     }
 
     private long nextRaiseMs() {
-        long dueMs = Long.MAX_VALUE;
+        long dueMs = claimantIsBack ? restUntilMs : Long.MAX_VALUE;
         for (int rank = 0; rank < timers.length && timesRaises(); rank++) {
             dueMs = Math.min(dueMs, timers[rank].nextDueMs());
         }

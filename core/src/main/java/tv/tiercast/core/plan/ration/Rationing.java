@@ -268,6 +268,9 @@ public final class Rationing {
         if (denied) {
             holds.noteShortage();
         }
+        if (offered) {
+            holds.noteOffer(draft.ledger);
+        }
         // A visit that fills the site to its last 1% shows that the room is still the surfers'.
         long roomKbps =
                 holds.isRestless() || leavesMoreThanMargin(budgetKbps) ? budgetKbps : budgetKbps - budgetKbps / 100;

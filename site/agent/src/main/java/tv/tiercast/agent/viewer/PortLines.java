@@ -2,9 +2,11 @@ package tv.tiercast.agent.viewer;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToIntFunction;
@@ -13,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.PortRates;
+import tv.tiercast.core.link.LastDivision;
 import tv.tiercast.core.link.LineScreen;
-import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.link.SharedLine;
 import tv.tiercast.protocol.site.LineLimit;
 
@@ -28,21 +30,29 @@ final class PortLines {
     private static final int MAX_SCREENS = 64;
     private static final int MAX_SCREENS_WITH_RATE = 1_024;
 
-    private static final class Member {
-        final Session session;
-        int link;
+    /** A session on the lines that one port has under one table of rates. It lasts for as long as each survey adds it. */
+    static final class Member {
+        private final Session session;
+        private final String port;
+        private final PortRates rates;
+        /** Its own, and then the rates around it. */
+        private final List<Line> lines = new ArrayList<>(1);
 
-        Member(Session session, int link) {
+        private long survey;
+        private int link;
+        private @Nullable LineScreen screen;
+
+        private Member(Session session, String port, PortRates rates) {
             this.session = session;
-            this.link = link;
+            this.port = port;
+            this.rates = rates;
         }
     }
 
     /** {@code ratedKbps} is 0 if only reports say what it carries. */
-    private record Line(String port, int ratedKbps, List<Member> members) {
-
+    private record Line(String port, int ratedKbps, List<Member> members, LastDivision last) {
         Line(String port, int ratedKbps) {
-            this(port, ratedKbps, new ArrayList<>(2));
+            this(port, ratedKbps, new ArrayList<>(2), new LastDivision());
         }
 
         boolean isLimited() {
@@ -71,18 +81,20 @@ final class PortLines {
         boolean has(Session session) {
             return members.stream().anyMatch(member -> member.session.equals(session));
         }
-
-        void enter(Session session) {
-            if (!has(session)) {
-                members.add(new Member(session, LinkState.NONE));
-            }
-        }
     }
+
+    private record Rated(String port, int kbps) {}
+
+    private static final Comparator<Rated> INNER_FIRST = Comparator.<Rated>comparingInt(rated -> -rated.port.length())
+            .thenComparing(Rated::port)
+            .thenComparingInt(Rated::kbps);
 
     private final Ladders ladders;
     private final Map<String, Line> byPort = new LinkedHashMap<>(0);
-    private final Map<String, Line> ratedByPort = new LinkedHashMap<>(0);
+    private final Map<Rated, Line> byRate = new TreeMap<>(INNER_FIRST);
     private final List<Member> surveyed = new ArrayList<>(0);
+    /** Counts from 1, so that a member which no survey has added is of none. */
+    private long survey = 1;
 
     PortLines(Ladders ladders) {
         this.ladders = ladders;
@@ -93,8 +105,15 @@ final class PortLines {
     }
 
     void clear() {
+        byPort.values().forEach(line -> line.members.forEach(member -> member.session.onLines = null));
         byPort.clear();
-        ratedByPort.clear();
+        byRate.clear();
+        beginSurvey();
+    }
+
+    /** Those that are not added again leave their lines when these are divided. */
+    void beginSurvey() {
+        survey++;
         surveyed.clear();
     }
 
@@ -103,47 +122,55 @@ final class PortLines {
         if (session.port == null || !takesRoom(session)) {
             return false;
         }
-        Member member = new Member(session, link);
-        linesOf(session).forEach(line -> line.members.add(member));
+        Member member = enter(session, session.port);
+        member.survey = survey;
+        member.link = link;
         return surveyed.add(member);
     }
 
     /** Counts a screen that asks for a channel among its lines' until the next survey, unless it is one too many. */
     boolean makeRoomFor(Session session) {
-        List<Line> lines = linesOf(session);
-        for (Line line : lines) {
-            line.members.removeIf(member -> !takesRoom(member.session));
+        if (session.port == null) {
+            return true;
+        }
+        for (Line line : linesOf(session.port, rates())) {
+            line.members.stream()
+                    .filter(member -> !takesRoom(member.session))
+                    .toList()
+                    .forEach(PortLines::remove);
             boolean full = line.members.size() >= (line.ratedKbps == 0 ? MAX_SCREENS : MAX_SCREENS_WITH_RATE);
             if (full && !session.isMember() && !line.has(session)) {
                 return false;
             }
         }
-        lines.forEach(line -> line.enter(session));
+        enter(session, session.port);
         return true;
     }
 
     /** Gives each added session its state, and the planner the limits of the lines that those could overfill. */
     void divide(long nowMs, ObjIntConsumer<Session> states, Consumer<LineLimit> limits) {
-        List<Line> innerFirst = new ArrayList<>(byPort.values());
-        innerFirst.addAll(ratedByPort.values());
-        innerFirst.sort(
-                Comparator.<Line>comparingInt(line -> -line.port.length()).thenComparingInt(Line::ratedKbps));
-        for (Line line : innerFirst) {
-            if (line.isLimited()) {
-                divide(line, nowMs, limits);
+        for (Map<?, Line> innerFirst : List.of(byPort, byRate)) {
+            for (Iterator<Line> lines = innerFirst.values().iterator(); lines.hasNext(); ) {
+                Line line = lines.next();
+                dropUnsurveyed(line);
+                if (line.members.isEmpty()) {
+                    lines.remove();
+                } else if (line.isLimited()) {
+                    divide(line, nowMs, limits);
+                }
             }
         }
-        surveyed.forEach(member -> states.accept(member.session, member.link));
+        for (Member member : surveyed) {
+            states.accept(member.session, member.link);
+        }
     }
 
     /** The limits of the session's lines, each with all its screens. Only the planner knows what those are about to hold. */
     List<LineLimit> limitsFor(Session asker, long nowMs) {
         List<LineLimit> limits = new ArrayList<>(0);
-        for (Line line : linesOf(asker)) {
-            line.enter(asker);
+        for (Line line : asker.port == null ? List.<Line>of() : enter(asker, asker.port).lines) {
             if (line.isLimitedByReports() && line.hasGauge()) {
-                List<LineScreen> screens = List.copyOf(
-                        screensOf(line, PortLines::channelHeldOrAsked).values());
+                List<LineScreen> screens = screensOf(line, PortLines::channelHeldOrAsked);
                 limits.add(line.describe(SharedLine.limitByReports(screens, asker.filter(), nowMs)));
             }
             if (line.ratedKbps > 0) {
@@ -176,26 +203,60 @@ final class PortLines {
         return session.isMember() || !session.requests.idle();
     }
 
-    /** Its own, and then the rates around it. */
-    private List<Line> linesOf(Session session) {
-        String port = session.port;
-        if (port == null) {
-            return List.of();
-        }
+    private PortRates rates() {
         Lineup lineup = ladders.lineup();
-        PortRates rates = lineup == null ? PortRates.NONE : lineup.portRates();
+        return lineup == null ? PortRates.NONE : lineup.portRates();
+    }
+
+    /** One that has changed its port counts on its old lines too, until the next survey. */
+    private Member enter(Session session, String port) {
+        Member present = session.onLines;
+        if (present != null && present.port.equals(port) && present.rates.equals(rates())) {
+            return present;
+        }
+        Member member = new Member(session, port, rates());
+        for (Line line : linesOf(port, member.rates)) {
+            if (present != null) {
+                line.members.removeIf(mate -> mate.session.equals(session));
+            }
+            line.members.add(member);
+            member.lines.add(line);
+        }
+        session.onLines = member;
+        return member;
+    }
+
+    private void dropUnsurveyed(Line line) {
+        for (int i = line.members.size() - 1; i >= 0; i--) {
+            if (line.members.get(i).survey != survey) {
+                remove(line.members.get(i));
+            }
+        }
+    }
+
+    private static void remove(Member member) {
+        member.lines.forEach(line -> line.members.remove(member));
+        if (member.equals(member.session.onLines)) {
+            member.session.onLines = null;
+        }
+    }
+
+    /** Its own, and then the rates around it. */
+    private List<Line> linesOf(String port, PortRates rates) {
         List<Line> lines = new ArrayList<>(2);
         lines.add(byPort.computeIfAbsent(port, name -> new Line(name, 0)));
-        for (String rated : rates.around(port)) {
-            lines.add(ratedByPort.computeIfAbsent(rated, name -> new Line(name, rates.kbps(name))));
+        for (String name : rates.around(port)) {
+            lines.add(byRate.computeIfAbsent(new Rated(name, rates.kbps(name)), rated -> new Line(name, rated.kbps)));
         }
         return lines;
     }
 
     private void divide(Line line, long nowMs, Consumer<LineLimit> limits) {
-        Map<Member, LineScreen> screens = screensOf(line, Session::channel);
-        SharedLine.divide(List.copyOf(screens.values()), line.ratedKbps, nowMs, limits);
-        screens.forEach((member, screen) -> member.link = screen.state());
+        SharedLine.divide(screensOf(line, Session::channel), line.ratedKbps, nowMs, line.last, limits);
+        for (Member member : line.members) {
+            member.link = member.screen == null ? member.link : member.screen.state();
+            member.screen = null;
+        }
     }
 
     /** A screen whose join is under way has no channel yet, but its reports show what the line carries. */
@@ -203,8 +264,8 @@ final class PortLines {
         return session.isMember() ? session.channel() : session.requests.askedChannel();
     }
 
-    private Map<Member, LineScreen> screensOf(Line line, ToIntFunction<Session> channelOf) {
-        Map<Member, LineScreen> screens = new LinkedHashMap<>();
+    private List<LineScreen> screensOf(Line line, ToIntFunction<Session> channelOf) {
+        List<LineScreen> screens = new ArrayList<>(line.members.size());
         for (Member member : line.members) {
             Session session = member.session;
             LineScreen screen = screen(session, channelOf.applyAsInt(session), member.link);
@@ -215,8 +276,9 @@ final class PortLines {
                 if (session.hasOwnCopy()) {
                     screen.sendOwnCopy(screens.size());
                 }
-                screens.put(member, screen);
+                screens.add(screen);
             }
+            member.screen = screen;
         }
         return screens;
     }

@@ -35,6 +35,9 @@ public final class Session extends SessionRow {
     /** As its last Hello said. */
     boolean relayed;
 
+    /** Its place among the screens of its port. */
+    PortLines.@Nullable Member onLines;
+
     final Keyring keyring;
     private final Consumer<Session> onNewTicket;
     private @Nullable ViewerEndpoint endpoint;

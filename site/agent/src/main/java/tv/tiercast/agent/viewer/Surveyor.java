@@ -98,7 +98,7 @@ final class Surveyor {
                             !each.getKey().requestUnderWay() || nowMs - each.getValue().sinceMs > LinkFilter.WINDOW_MS);
         }
         boolean hasLines = !lines.isEmpty();
-        lines.clear();
+        lines.beginSurvey();
         for (int slot = 0; hasLines && slot < Math.min(sessions.size(), nextPart * PART); slot++) {
             // The site's first shared line has come up in this round.
             lines.add(sessions.all().get(slot), LinkState.NONE);

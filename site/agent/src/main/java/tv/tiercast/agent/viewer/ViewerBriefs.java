@@ -104,6 +104,9 @@ public final class ViewerBriefs {
 
     /** For a standby, before the briefs that came with it. */
     public void followCount(int ownersMs) {
+        if (ownersMs == 0) {
+            return; // a crowd that wakes is briefed in thousands of frames, each of which would visit every sleeper
+        }
         lapsing.forEach(
                 session -> session.filter().restoreSilence(session.filter().silentMs() + ownersMs));
         lapsing.removeIf(session -> session.filter().silentMs() >= LinkFilter.LAPSE_MS);
