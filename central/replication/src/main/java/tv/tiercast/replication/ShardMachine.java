@@ -32,6 +32,11 @@ public interface ShardMachine {
     /** The replica's term, leader, readiness or being served has changed. */
     void onRoleChange();
 
+    /** Whether those who use the shard have yet to reach this replica, which is then handed no leadership. */
+    default boolean lacksClients() {
+        return false;
+    }
+
     /** The shard has left this controller. Nothing is called after this. */
     void onRemoved();
 }

@@ -8,6 +8,9 @@ public interface HostedShard {
 
     ShardPresence presence();
 
+    /** Sends a site's revision to an agent that has not confirmed it. Any thread may call it. */
+    void repeatRevision(AgentLink link, int site);
+
     /** Passes new settings on to the sites, without waiting for the next tick. Any thread may call it. */
     void onSettingsChanged();
 }

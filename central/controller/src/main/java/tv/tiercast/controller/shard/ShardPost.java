@@ -26,7 +26,7 @@ final class ShardPost implements SiteHost {
     private final Replica replica;
     private final NodeContext node;
     private final Runnable turnEnder;
-    private final AgentOutbox outbox = new AgentOutbox();
+    private final AgentOutbox outbox;
     private final Map<Integer, DeclareAnswers.Builder> answers = new TreeMap<>();
     private final SiteLogLines siteLog;
     private List<Runnable> awaitingProof = new ArrayList<>();
@@ -35,7 +35,8 @@ final class ShardPost implements SiteHost {
     private long quorumUntilMs = Long.MIN_VALUE;
 
     /** @param turnEnder ends a turn of the whole shard */
-    ShardPost(Replica replica, NodeContext node, Runnable turnEnder) {
+    ShardPost(Replica replica, NodeContext node, AgentOutbox outbox, Runnable turnEnder) {
+        this.outbox = outbox;
         this.turnEnder = turnEnder;
         this.replica = replica;
         this.node = node;

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.shard;
 
+import tv.tiercast.controller.link.AgentOutbox;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -59,6 +60,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     private final Watcher watcher;
     private final QueryDesk queries;
     private final ShardInbox inbox;
+    private final OwnerRollCall rollCall;
     private final Loop.Timer ticker;
     private final RecentLongest turnTimes = new RecentLongest();
     private volatile ShardPresence presence;
@@ -71,9 +73,10 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         this.replica = replica;
         this.node = node;
         this.watcher = watcher;
-        this.post = new ShardPost(replica, node, this::endTurn);
+        this.post = new ShardPost(replica, node, new AgentOutbox(this::presence), this::endTurn);
         this.sites = new ShardSites(replica.shard(), post);
         this.queries = new QueryDesk(replica.loop(), handler, sites, post, () -> leadership);
+        this.rollCall = new OwnerRollCall(replica.shard(), sites, post);
         this.inbox = new ShardInbox(replica.loop(), this::onAgentMessages, node.counters());
 
         this.presence = ShardPresence.newBuilder().setShard(replica.shard()).build();
@@ -112,6 +115,21 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
                 endTurn();
             }
         });
+    }
+
+    @Override
+    public void repeatRevision(AgentLink link, int id) {
+        post.after(0, () -> {
+            StoredSite site = removed ? null : sites.find(id);
+            if (site != null) {
+                site.repeatRevision(link);
+            }
+        });
+    }
+
+    @Override
+    public boolean lacksClients() {
+        return rollCall.lacksLinks();
     }
 
     @Override
@@ -175,7 +193,6 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
                 .setTerm(replica.term())
                 .setServed(replica.served());
         presence = (replica.leader() == Replica.NOBODY ? next : next.setLeader(replica.leader())).build();
-        watcher.onPresenceChanged(replica.shard());
         if (leadership != null && !isCurrent(leadership)) {
             stopLeading();
         }
@@ -186,6 +203,10 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             post.setLeading(true);
             node.counters().count(Counter.LEADERSHIPS_GAINED);
             tick();
+        }
+        // Agents ask for all else. Thousands would repeat their work for each word of an election.
+        if (leadership != null) {
+            watcher.onPresenceChanged(replica.shard());
         }
     }
 
@@ -204,6 +225,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             case DECLARE -> onDeclare(from, message.getDeclare());
             case QUERY -> onQuery(from, message.getQuery());
             case PASSED_ON -> onSiteMessage(new MessageOrigin(null, from), message.getPassedOn());
+            case HEARD_OWNERS -> rollCall.onHeard(message.getHeardOwners());
             case PASS_BACK -> {
                 StoredSite site = sites.find(message.getPassBack().getSite());
                 if (site != null) {
@@ -290,6 +312,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             }
             consider(site);
         }
+        rollCall.tick();
         gauges = ShardGauges.of(leadership != null, sites.all());
         node.chronicler().onTick(sites, node.clock().likeliestMs(), post.hasQuorum(), leadership != null);
         endTurn();

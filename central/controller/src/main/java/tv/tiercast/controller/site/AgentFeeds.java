@@ -117,6 +117,12 @@ final class AgentFeeds {
         }
     }
 
+    void repeatRevision(AgentLink link) {
+        Agent agent = agentOn(link);
+        agent.sentRevision = -1;
+        push(agent);
+    }
+
     void send(SiteGrant grant) {
         for (Agent agent : agents) {
             boolean onItsWay = host.nowMs() < agent.grantAgainMs || agent.isReadingGrant();
@@ -174,8 +180,11 @@ final class AgentFeeds {
 
     private void push(Agent agent) {
         ClusterView fleet = host.node().fleet();
+        if (lacksDeclared(agent, fleet)) {
+            // By itself, so that it fits a datagram.
+            host.outbox().post(agent.link, addDeclared(agent, toSite()));
+        }
         if (lacksGranted(agent)
-                || lacksDeclared(agent, fleet)
                 || lacksEntry(agent, fleet)
                 || lacksKeys(agent, fleet)
                 || lacksPorts(agent)
@@ -191,8 +200,7 @@ final class AgentFeeds {
                     news.setGranted(log.keeper().granted()).getGranted().getEpoch();
         }
         if (lacksDeclared(agent, fleet)) {
-            agent.sentRevision = log.declared().revision();
-            news.setDeclared(log.declared().message());
+            addDeclared(agent, news);
         }
         if (lacksEntry(agent, fleet)) {
             agent.sentEntry = fleet.lineup().version();
@@ -216,6 +224,12 @@ final class AgentFeeds {
             news.setWantPorts(true);
         }
         return news;
+    }
+
+    private ToSite.Builder addDeclared(Agent agent, ToSite.Builder news) {
+        agent.sentRevision = log.declared().revision();
+        agent.link.awaitConfirmation(log.site(), agent.sentRevision);
+        return news.setDeclared(log.declared().message());
     }
 
     private boolean lacksPorts(Agent agent) {

@@ -1,14 +1,22 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.controller.link.AgentLink;
+import tv.tiercast.protocol.SiteProtocol;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteSummary;
 
-/** What one replica has heard from a site's present owner, directly or through another replica. */
+/**
+ * Whether a site's present owner is alive, as one replica knows. An idle owner only asks its leader for signs of life, so
+ * anything from its link counts, and so does the word of another replica that hears it.
+ */
 final class OwnerContact {
     /** A clock that stays further behind for this long has slept. */
     private static final long SLEPT_AFTER_MS = 5000;
+
+    /** A lane may outlive its part at one site, so its link speaks for that only so long after the site's own word. */
+    private static final long LINK_VOUCHES_MS = 5 * SiteProtocol.IDLE_SUMMARY_MS / 2;
 
     private final SiteHost host;
     private final ClockOffset offset = new ClockOffset(SLEPT_AFTER_MS);
@@ -16,7 +24,9 @@ final class OwnerContact {
     private @Nullable MessageOrigin way;
     private @Nullable MessageOrigin relay;
     private boolean heard;
+    private boolean spoke;
     private long heardMs;
+    private long ownWordMs;
     private long relayedUntilMs = Long.MIN_VALUE;
     private long summarySiteMs = Long.MIN_VALUE;
     private SiteSummary summary = SiteSummary.getDefaultInstance();
@@ -29,15 +39,46 @@ final class OwnerContact {
     }
 
     void onSignOfLife() {
+        onHeardAgo(0);
+    }
+
+    /** Another replica has heard the owner. */
+    void onHeardAgo(long agoMs) {
+        heardMs = heard ? Math.max(heardMs, host.nowMs() - agoMs) : host.nowMs() - agoMs;
         heard = true;
-        heardMs = host.nowMs();
+    }
+
+    /** An agent that is not the owner has greeted us on this link, so it does not speak for the owner. */
+    void onStranger(AgentLink link) {
+        if (way != null && link.equals(way.link())) {
+            heardMs = lastHeardMs();
+            way = null;
+        }
+    }
+
+    /** How long ago this replica itself has heard the owner's link; {@link Long#MAX_VALUE} if it never has. */
+    long directSilenceMs() {
+        AgentLink link = way == null ? null : way.link();
+        return link == null ? Long.MAX_VALUE : Math.max(0, host.nowMs() - Math.min(link.heardMs(), ownWordMs + LINK_VOUCHES_MS));
+    }
+
+    boolean isLinked() {
+        AgentLink link = way == null ? null : way.link();
+        return link != null && link.isLinked();
+    }
+
+    private long lastHeardMs() {
+        long directMs = directSilenceMs();
+        return directMs == Long.MAX_VALUE ? heardMs : Math.max(heardMs, host.nowMs() - directMs);
     }
 
     void onMessage(MessageOrigin origin, FromSite message) {
         onSignOfLife();
         offset.onSeen(message.getNowMs() - heardMs, heardMs);
+        spoke = true;
         if (origin.link() != null) {
             way = origin;
+            ownWordMs = heardMs;
         } else {
             relay = origin;
             relayedUntilMs = heardMs + AgentFeeds.RELAY_MS;
@@ -68,11 +109,11 @@ final class OwnerContact {
     }
 
     long silentMs() {
-        return isHeard() ? host.nowMs() - heardMs : Long.MAX_VALUE;
+        return isHeard() ? listenedInVainMs() : Long.MAX_VALUE;
     }
 
     long listenedInVainMs() {
-        return host.nowMs() - heardMs;
+        return host.nowMs() - lastHeardMs();
     }
 
     boolean isConnected() {
@@ -84,6 +125,6 @@ final class OwnerContact {
     }
 
     long siteNowMs() {
-        return isHeard() ? host.nowMs() + offset.ms() : 0;
+        return spoke ? host.nowMs() + offset.ms() : 0;
     }
 }

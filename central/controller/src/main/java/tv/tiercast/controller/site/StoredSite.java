@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.controller.wire.HeardOwners;
 import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.List;
@@ -151,6 +152,8 @@ public final class StoredSite implements SiteView {
             reports.onMessage(message, host.node().clock().likeliestMs());
             forLeader |= message.hasLinkStates() && !survey.onAnswer(message);
             revisions.settle();
+        } else if (message.hasHello() && origin.link() != null) {
+            owner.onStranger(origin.link());
         }
         forLeader |= message.hasClaim() && intake.onClaim(origin, message, owner);
         forLeader |= message.hasAppend() && intake.onAppend(origin, message.getAppend());
@@ -200,6 +203,31 @@ public final class StoredSite implements SiteView {
     /** Whether viewers wait for the leader to commit an operator's cut. A link's waits for no leader. */
     public boolean awaitsCut() {
         return revisions.holdsCut();
+    }
+
+    /** Adds its owner, if this replica has lately heard that itself. */
+    public void listIfHeard(HeardOwners.Builder heard, long withinMs) {
+        long agoMs = owner.directSilenceMs();
+        if (agoMs <= withinMs) {
+            heard.addSite(id()).addEpoch(owner().getEpoch()).addAgoMs((int) agoMs);
+        }
+    }
+
+    /** Takes another replica's word of that. */
+    public void onOwnerHeard(long epoch, long agoMs) {
+        if (epoch == owner().getEpoch() && !log.awaitsClaim(host.node().fleet())) {
+            owner.onHeardAgo(agoMs);
+        }
+    }
+
+    /** Whether its owner is alive, and has no link to this replica. */
+    public boolean isLinkedElsewhere() {
+        return owner.isConnected() && !owner.isLinked();
+    }
+
+    /** Sends the revision again, since that agent has not confirmed it. */
+    public void repeatRevision(AgentLink link) {
+        agents.repeatRevision(link);
     }
 
     public boolean isConnected() {

@@ -22,6 +22,7 @@ final class FollowerProgress {
     private long loadingAtMs = -NEVER / 2;
     private boolean served;
     private boolean cold;
+    private boolean lacksClients;
     private boolean loading = true;
     private boolean probeDue;
     private boolean snapshotDue;
@@ -57,6 +58,10 @@ final class FollowerProgress {
     /** As it last said; true until it has. */
     boolean isLoading() {
         return loading || !isInTouch();
+    }
+
+    boolean lacksClients() {
+        return lacksClients;
     }
 
     boolean isCold() {
@@ -130,6 +135,7 @@ final class FollowerProgress {
         served = ack.getServed();
         loading = ack.getLoading();
         cold = ack.getCold();
+        lacksClients = ack.getLacksClients();
         boolean healthy = served && ack.getCommit() >= expectedCommit;
         healthySinceMs = healthy ? Math.min(healthySinceMs, heardMs) : NEVER;
         if (ack.getCommit() < expectedCommit) {

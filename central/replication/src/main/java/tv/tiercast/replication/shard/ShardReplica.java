@@ -270,7 +270,7 @@ public final class ShardReplica implements Replica {
                 leaderTracker.onHeard(from);
             }
             case APPEND_ACK, APPEND_REJECT, BEAT_ACK -> onFollowerAnswer(from, message);
-            case BEAT -> leaderTracker.onBeat(from, term, message.getBeat());
+            case BEAT -> leaderTracker.onBeat(from, term, message.getBeat(), machine.lacksClients());
             case SNAPSHOT_PART -> incoming.gather(message).ifPresent(chunks -> install(from, message, chunks));
             case VACANCY -> onVacancy(from, message);
             case VOTE_REQUEST -> onVoteRequest(from, message);

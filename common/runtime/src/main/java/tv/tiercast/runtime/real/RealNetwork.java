@@ -69,6 +69,7 @@ final class RealNetwork implements Network {
     public Listener listen(Address address, Supplier<Loop> loops, LinkHandler handler) {
         Tls contexts = requireTls();
         Lobby strangers = lobby();
+        HandshakeQueue handshakes = new HandshakeQueue(Runtime.getRuntime().availableProcessors());
         // A plain Bootstrap hands us each accepted channel, so that the caller can choose its loop.
         ChannelFuture bind = new Bootstrap()
                 .group(acceptLoop.get().netty())
@@ -80,7 +81,7 @@ final class RealNetwork implements Network {
                     FirstBytes caller = new FirstBytes(channel);
                     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                     channel.config().setOption(ChannelOption.IP_TOS, Transport.CONTROL_TOS);
-                    SslHandler secured = contexts.server(channel.alloc());
+                    SslHandler secured = contexts.server(channel.alloc(), handshakes.executorFor(channel));
                     new RealLink(channel, secured, loop, handler, guard, why -> refused(caller, why, loop)).install();
                     loop.netty().register(channel);
                     strangers.enter(channel);

@@ -1,5 +1,6 @@
 package tv.tiercast.runtime.real;
 
+import java.util.concurrent.Executor;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -55,8 +56,8 @@ final class Tls {
         return revocation.isSignedByOneOf(credentials.material().authorities());
     }
 
-    SslHandler server(ByteBufAllocator allocator) {
-        return current().server().newHandler(allocator);
+    SslHandler server(ByteBufAllocator allocator, Executor cryptography) {
+        return current().server().newHandler(allocator, cryptography);
     }
 
     /** It reads the key files, and takes a tenth of a second if they are new, so no loop may call it. */
