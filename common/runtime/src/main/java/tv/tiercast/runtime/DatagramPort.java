@@ -13,6 +13,11 @@ public interface DatagramPort {
      */
     void send(InetSocketAddress to, byte[] data, int length);
 
+    /** Sends it now, from any thread, and wakes no other. Nobody may change the bytes. */
+    default void sendAtOnce(InetSocketAddress to, byte[] data) {
+        send(to, data, data.length);
+    }
+
     /**
      * As {@link #send}, for a load generator. Datagrams of one length for one address may go through the kernel
      * together, which is much cheaper, and still arrive one by one.
@@ -57,9 +62,6 @@ public interface DatagramPort {
      * {@link #UNDATED} if the machine does not say. The dating begins with the first call.
      */
     long arrivedUs();
-
-    /** Gives what this port sends the class of {@link Network#CONTROL_DSCP}. Call it before the port is used. */
-    default void markAsControl() {}
 
     /** Reads each datagram only once the last has been handled, so that the kernel's last stamp is the present one's. */
     default void readSingly() {}

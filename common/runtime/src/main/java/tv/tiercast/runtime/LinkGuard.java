@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -50,12 +50,13 @@ public final class LinkGuard {
     private final Map<Link, Ends> links = new LinkedHashMap<>();
     private final Map<Link, Consumer<List<String>>> informed = new HashMap<>();
     private final Map<Link, Runnable> redialled = new HashMap<>();
-    private final Map<String, Revocation> byName = new TreeMap<>();
+    private final Map<String, Revocation> byName = new ConcurrentSkipListMap<>();
 
     /** Peers whose links closed near their expiry, and that have neither come back nor been revoked. */
     private final Map<String, Identity> lapsed = new HashMap<>();
 
     private volatile List<Identity> expiring = List.of();
+    private volatile Instant swept = Instant.MIN;
 
     public LinkGuard(Predicate<Revocation> genuine) {
         this.genuine = genuine;
@@ -70,6 +71,12 @@ public final class LinkGuard {
             lapsed.remove(peer.name());
         }
         return objection;
+    }
+
+    /** Whether a link's peer would still be admitted, for keys that outlive that link. It waits for no lock. */
+    public boolean trusts(Identity peer) {
+        Instant now = swept;
+        return byName.isEmpty() ? !now.isAfter(peer.expires()) : objection(new Ends(peer, peer, now), now) == null;
     }
 
     public synchronized void onClosed(Link link) {
@@ -143,6 +150,7 @@ public final class LinkGuard {
 
     /** Closes the links whose certificates have expired, and has a few of those from before a renewal replaced. */
     public synchronized void sweep(Identity own, Instant now) {
+        swept = now;
         int reopenings = Math.max(1, redialled.size() / REOPENED_ONE_IN);
         for (Map.Entry<Link, Ends> open : List.copyOf(links.entrySet())) {
             Ends ends = open.getValue();
@@ -224,9 +232,13 @@ public final class LinkGuard {
     }
 
     private boolean isRevoked(Identity certificate) {
-        return certificate.names().stream()
-                .map(byName::get)
-                .anyMatch(revocation -> revocation != null && revocation.covers(certificate));
+        for (String name : certificate.names()) {
+            Revocation revocation = byName.get(name);
+            if (revocation != null && revocation.covers(certificate)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void close(Link link, String cause) {

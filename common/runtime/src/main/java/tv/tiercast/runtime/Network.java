@@ -3,7 +3,7 @@ package tv.tiercast.runtime;
 import java.net.InetSocketAddress;
 import java.util.function.Supplier;
 
-/** Sockets. Links are mutually authenticated; datagrams are not. */
+/** Sockets. Links are mutually authenticated; datagrams are not, outside a {@link SealedChannel}. */
 public interface Network {
     /** The largest frame that a link carries. */
     int MAX_FRAME_BYTES = 64 << 20;
@@ -27,6 +27,13 @@ public interface Network {
 
     /** Opens a UDP port (port 0: any free one). Throws if the address is taken. */
     DatagramPort bind(Address address, Loop loop, DatagramHandler handler);
+
+    /** The same for the datagrams of {@link SealedChannel}s, which are larger, and have the class of {@link #CONTROL_DSCP}. */
+    DatagramPort bindForChannels(Address address, Loop loop, DatagramHandler handler);
+
+    default Sealer sealer(byte[] key) {
+        return new AesGcm(key);
+    }
 
     /** For this network's ports. Ask for it well before the first burst, since it may have threads to start. */
     default BurstSender bursts() {

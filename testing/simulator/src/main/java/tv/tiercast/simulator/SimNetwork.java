@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.runtime.SealedChannel;
 
 /**
  * The conditions between machines. The world has one address space: any machine may take any free
@@ -107,6 +108,7 @@ public final class SimNetwork {
         datagramFaults = faults;
     }
 
+    /** It sees the frames of links, and those in sealed datagrams. */
     public void tapFrames(Tap tap) {
         frameTap = tap;
     }
@@ -140,10 +142,17 @@ public final class SimNetwork {
         return seen == null ? null : frameTap.pass(from, to, seen);
     }
 
+    private byte @Nullable [] passDatagram(Machine from, Machine to, byte[] sent) {
+        byte[] data = SealedChannel.isOne(sent, sent.length)
+                ? ClearSealer.withFrame(sent, frame -> passFrame(from, to, frame))
+                : sent;
+        return data == null ? null : datagramTap.pass(from, to, data);
+    }
+
     /** Carries one datagram, perhaps never or twice. */
     void carry(SimPort from, SimPort to, byte[] sent) {
         SimRoute route = route(from.machine(), to.machine());
-        byte[] data = datagramTap.pass(from.machine(), to.machine(), sent);
+        byte[] data = passDatagram(from.machine(), to.machine(), sent);
         if (data == null || route.isBlocked() || happens(datagramFaults.lost())) {
             return;
         }

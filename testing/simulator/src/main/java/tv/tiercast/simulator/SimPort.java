@@ -18,7 +18,7 @@ final class SimPort extends SimSocket implements DatagramPort {
     private final InetSocketAddress socketAddress;
     private final SimLoop loop;
     private final Network.DatagramHandler handler;
-    private final byte[] received = new byte[Network.MAX_DATAGRAM_BYTES];
+    private final byte[] received;
     private final SimBatch quiet = new SimBatch(this);
     private DatagramSieve sieve = DatagramSieve.AT_ONCE;
     private @Nullable BatchReader reader;
@@ -30,9 +30,11 @@ final class SimPort extends SimSocket implements DatagramPort {
             SimNetwork network,
             SimEventQueue timeline,
             Address address,
+            int maxBytes,
             SimLoop loop,
             Network.DatagramHandler handler) {
         super(process, address);
+        this.received = new byte[maxBytes];
         this.network = network;
         this.timeline = timeline;
         this.socketAddress = address.resolve();

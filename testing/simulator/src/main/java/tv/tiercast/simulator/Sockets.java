@@ -9,6 +9,8 @@ import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
+import tv.tiercast.runtime.SealedChannel;
+import tv.tiercast.runtime.Sealer;
 
 /** One process's view of the network. */
 final class Sockets implements Network {
@@ -36,8 +38,22 @@ final class Sockets implements Network {
 
     @Override
     public DatagramPort bind(Address address, Loop loop, DatagramHandler handler) {
-        SimPort port =
-                new SimPort(process, network, timeline, network.addresses().choose(address), (SimLoop) loop, handler);
+        return bind(address, MAX_DATAGRAM_BYTES, loop, handler);
+    }
+
+    @Override
+    public DatagramPort bindForChannels(Address address, Loop loop, DatagramHandler handler) {
+        return bind(address, SealedChannel.MAX_BYTES, loop, handler);
+    }
+
+    @Override
+    public Sealer sealer(byte[] key) {
+        return new ClearSealer(key);
+    }
+
+    private DatagramPort bind(Address address, int maxBytes, Loop loop, DatagramHandler handler) {
+        SimPort port = new SimPort(
+                process, network, timeline, network.addresses().choose(address), maxBytes, (SimLoop) loop, handler);
         network.addresses().add(port);
         return port;
     }

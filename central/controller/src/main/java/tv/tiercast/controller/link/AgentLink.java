@@ -18,7 +18,7 @@ import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 
-/** A link from an agent. Any thread may send on it. */
+/** An agent as one handshake has shown it: its link, and the datagrams that may outlive that. Any thread may send to it. */
 public final class AgentLink {
     private static final Logger LOG = LoggerFactory.getLogger(AgentLink.class);
 
@@ -30,6 +30,7 @@ public final class AgentLink {
     private final Int2LongOpenHashMap savedRevisions = new Int2LongOpenHashMap();
     private final SealDoubts doubts;
     private volatile boolean open = true;
+    private volatile boolean linked = true;
     private volatile long configVersion;
     private byte @Nullable [] refusal;
 
@@ -40,14 +41,19 @@ public final class AgentLink {
     final AtomicInteger catalogRequests = new AtomicInteger();
 
     /** The shards that it has spoken for, by {@link LinkLane#bitOf}. */
-    long shardBits;
+    volatile long shardBits;
+
+    final AgentChannel channel = new AgentChannel();
+
+    /** As it last said. Until it has, it may hear none. */
+    volatile boolean hearsNoDatagrams = true;
 
     ProbeKey probeKey = ProbeKey.getDefaultInstance();
 
     /** The time that the newest frame bore, and when the link's loop read it. */
-    long agentMs;
+    volatile long agentMs;
 
-    long readMs;
+    volatile long readMs;
 
     public AgentLink(Link link, Counters counters, Settings settings) {
         this.doubts = new SealDoubts(settings);
@@ -55,8 +61,25 @@ public final class AgentLink {
         this.counters = counters;
     }
 
+    /** Whether anything may still reach it. */
     public boolean isOpen() {
         return open;
+    }
+
+    /** Whether {@link #send} reaches it. */
+    public boolean isLinked() {
+        return open && linked;
+    }
+
+    /** Sends a frame that may be lost, repeated or overtaken: in a datagram if it can, or else on the link. */
+    public void post(byte[] frame) {
+        if (open && (!channel.send(frame) || hearsNoDatagrams)) {
+            send(frame);
+        }
+    }
+
+    Identity peer() {
+        return link.peer();
     }
 
     public SealDoubts doubts() {
@@ -69,7 +92,7 @@ public final class AgentLink {
 
     /** Whether it has sent a frame in the last second. */
     public boolean isSpeaking() {
-        return open && silentTicks.get() * SiteProtocol.PRESENCE_MS <= 1_000;
+        return isLinked() && silentTicks.get() * SiteProtocol.PRESENCE_MS <= 1_000;
     }
 
     /** Whether a presence would overtake something. */
@@ -80,7 +103,7 @@ public final class AgentLink {
     void send(byte[] frame, Link.Precedence precedence) {
         if (link.queuedBytes() > MAX_QUEUED_BYTES) {
             drop("it does not read what it is sent");
-        } else if (open) {
+        } else if (isLinked()) {
             link.send(frame, precedence);
         }
     }
@@ -156,7 +179,16 @@ public final class AgentLink {
         }
     }
 
+    void closeIfUnlinked() {
+        if (!linked) {
+            open = false;
+        }
+    }
+
     void onClosed() {
-        open = false;
+        linked = false;
+        if (!channel.hasAddress()) {
+            open = false;
+        }
     }
 }

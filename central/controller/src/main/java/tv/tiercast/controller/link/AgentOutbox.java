@@ -5,12 +5,17 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import tv.tiercast.controller.wire.EncodedFrame;
 import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.runtime.SealedChannel;
 
 /** Gathers what one turn of a loop has for agents into one frame for each link. */
 public final class AgentOutbox {
     private static final int FLUSH_BYTES = 256 << 10;
 
+    /** It leaves room for what a frame has beside its messages. */
+    private static final int FULL_POST_BYTES = SealedChannel.MAX_FRAME_BYTES - 160;
+
     private final Map<AgentLink, EncodedFrame.Builder> frames = new LinkedHashMap<>();
+    private final Map<AgentLink, EncodedFrame.Builder> posts = new LinkedHashMap<>();
     private int bytes;
 
     public void add(AgentLink link, ToSite.Builder message) {
@@ -26,7 +31,26 @@ public final class AgentOutbox {
         }
     }
 
+    /** For a message that may be lost, repeated or overtaken. See {@link AgentLink#post}. */
+    public void post(AgentLink link, ToSite.Builder message) {
+        ByteString encoded = message.build().toByteString();
+        EncodedFrame.Builder frame = posts.computeIfAbsent(link, unused -> EncodedFrame.newBuilder());
+        if (frame.getMessagesCount() > 0 && frame.build().getSerializedSize() + encoded.size() > FULL_POST_BYTES) {
+            post(link, frame);
+            frame.clear();
+        }
+        frame.addMessages(encoded);
+    }
+
+    private void post(AgentLink link, EncodedFrame.Builder frame) {
+        link.post(frame.build().toByteArray());
+    }
+
     public void flush() {
+        if (!posts.isEmpty()) {
+            posts.forEach(this::post);
+            posts.clear();
+        }
         if (!frames.isEmpty()) {
             frames.forEach((link, frame) -> link.send(frame.build().toByteArray()));
             frames.clear();

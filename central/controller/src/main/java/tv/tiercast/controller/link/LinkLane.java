@@ -3,11 +3,6 @@ package tv.tiercast.controller.link;
 import static tv.tiercast.runtime.Link.Precedence.AHEAD;
 
 import com.google.common.primitives.Bytes;
-import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,28 +10,17 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
-import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
-import tv.tiercast.controller.node.RefusedAgents;
-import tv.tiercast.controller.operator.SiteOrigin;
-import tv.tiercast.controller.restore.LostSettings;
-import tv.tiercast.controller.site.OutdatedTables;
-import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.SiteProtocol;
-import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Echo;
-import tv.tiercast.protocol.site.FromSite;
-import tv.tiercast.protocol.site.SiteKeys;
-import tv.tiercast.protocol.site.ToSite;
-import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 
-/** The agents' links on one loop. It checks who may speak for which site, and sorts messages by shard. */
+/** The agents' links on one loop, and what all of them are told. */
 final class LinkLane implements LinkHandler {
     static final long ALL_SHARDS = -1;
 
@@ -45,19 +29,16 @@ final class LinkLane implements LinkHandler {
     private final Loop loop;
     private final NodeContext node;
     private final LinkGuard guard;
-    private final SiteTraffic traffic;
+    private final AgentFrames frames;
     private final LinkQuota quota;
     private final ProbePort probes;
-    private final LostSettings lostSettings;
-    private final RefusedAgents refused;
-    private final CatalogDesk catalogs;
+    private final ChannelPort channels;
     private final Map<Integer, ? extends HostedShard> shards;
 
     /** An old directory would send agents to controllers that are gone, so until then they are told nothing of it. */
     private final BooleanSupplier directoryChecked;
 
     private final Map<Link, AgentLink> links = new LinkedHashMap<>();
-    private final AgentOutbox outbox = new AgentOutbox();
     private final AtomicLong changedShards = new AtomicLong();
     private volatile int linkCount;
     private @Nullable ClusterView announced;
@@ -67,23 +48,19 @@ final class LinkLane implements LinkHandler {
             Loop loop,
             NodeContext node,
             LinkGuard guard,
-            SiteTraffic traffic,
+            AgentFrames frames,
             LinkQuota quota,
             ProbePort probes,
-            LostSettings lostSettings,
-            RefusedAgents refused,
-            CatalogDesk catalogs,
+            ChannelPort channels,
             Map<Integer, ? extends HostedShard> shards,
             BooleanSupplier directoryChecked) {
         this.loop = loop;
         this.node = node;
         this.guard = guard;
-        this.traffic = traffic;
+        this.frames = frames;
         this.quota = quota;
         this.probes = probes;
-        this.lostSettings = lostSettings;
-        this.refused = refused;
-        this.catalogs = catalogs;
+        this.channels = channels;
         this.shards = shards;
         this.directoryChecked = directoryChecked;
         new LinkRounds<>(loop, SiteProtocol.PRESENCE_MS, links.values(), this::beat);
@@ -136,6 +113,7 @@ final class LinkLane implements LinkHandler {
             agent.nameCatalog(
                     Announcements.network(announced), announced.lineup().version());
         }
+        channels.open(agent);
         agent.probeKey = probes.issueKey();
         agent.send(
                 ControllerFrame.newBuilder().setProbeKey(agent.probeKey).build().toByteArray());
@@ -149,38 +127,7 @@ final class LinkLane implements LinkHandler {
             return;
         }
         agent.silentTicks.set(0);
-        try {
-            UnreadFrame unread = UnreadFrame.of(frame);
-            long nowMs = loop.nowMs();
-            AgentFrame parsed = traffic.readRest(unread.rest(), agent.certificate(), nowMs);
-            if (parsed.getNowMs() >= agent.agentMs) { // or else a heartbeat has overtaken it
-                agent.agentMs = parsed.getNowMs();
-                agent.readMs = nowMs;
-            }
-            if (guard.revoke(parsed.getRevocationsList())) {
-                lostSettings.wake();
-            }
-            if (parsed.getOfAnotherCluster()) {
-                refused.add(agent.certificate(), KeptSettings.OF_ANOTHER_CLUSTER);
-            }
-            if (parsed.hasWantCatalog()) {
-                catalogs.onRequest(agent, parsed.getWantCatalog());
-            }
-            if (parsed.hasCatalog() && lostSettings.onCatalog(parsed.getCatalog(), agent.certificate())) {
-                agent.doubts().addAll();
-            }
-            if (!unread.messages().isEmpty() && parsed.getProtocol() != SiteProtocol.VERSION) {
-                agent.refuse(
-                        UnreadFrame.siteOf(unread.messages().get(0)),
-                        SiteProtocol.mismatch(parsed.getProtocol(), SiteProtocol.VERSION));
-            } else {
-                route(agent, admitted(agent, unread.messages(), nowMs));
-            }
-        } catch (BadInputException e) {
-            agent.drop(String.valueOf(e.getMessage()));
-        } catch (IOException e) {
-            agent.drop("it sent a malformed frame: " + e.getMessage());
-        }
+        frames.onFrame(agent, frame, false);
     }
 
     @Override
@@ -191,111 +138,6 @@ final class LinkLane implements LinkHandler {
             quota.onClosed(link.peer());
             probes.withdraw(agent.probeKey);
             linkCount = links.size();
-        }
-    }
-
-    /** Parses those that the agent may send. It is told of the others, unless they are only too many. */
-    private List<FromSite> admitted(AgentLink agent, List<ByteString> encoded, long nowMs) throws IOException {
-        List<FromSite> admitted = new ArrayList<>(encoded.size());
-        for (ByteString bytes : encoded) {
-            int site = UnreadFrame.siteOf(bytes);
-            try {
-                FromSite message = traffic.read(bytes, SiteTraffic.accountOf(site, agent, node.fleet()), nowMs);
-                if (message == null) {
-                    node.counters().count(Counter.MESSAGES_THROTTLED);
-                } else if (agent.mayServe(site)) {
-                    admitted.add(message);
-                } else {
-                    String error = "site " + Integer.toUnsignedString(site) + " is outside this agent's certificate";
-                    outbox.add(agent, ToSite.newBuilder().setSite(site).setError(error));
-                }
-            } catch (BadInputException e) {
-                outbox.add(agent, ToSite.newBuilder().setSite(site).setError(String.valueOf(e.getMessage())));
-            }
-        }
-        outbox.flush();
-        return admitted;
-    }
-
-    private void route(AgentLink agent, List<FromSite> messages) {
-        ClusterView fleet = node.fleet();
-        Int2ObjectMap<List<FromSite>> byShard = new Int2ObjectArrayMap<>();
-        boolean urgent = false;
-        for (FromSite message : messages) {
-            int site = message.getSite();
-
-            if (message.hasFigures()) {
-                if (fleet.hasSite(site)) {
-                    node.counters().figures().take(site, message.getFigures());
-                }
-                continue;
-            }
-            if (message.hasAttach() || (message.hasHello() && message.hasKeptKeys())) {
-                if (lostSettings.isOfAnotherCluster(message.getKeptKeys())) {
-                    refuse(agent, site, KeptSettings.OF_ANOTHER_CLUSTER);
-                    continue;
-                }
-                takeKept(agent, message, fleet);
-                if (lostSettings.needsTrust(site, message.getKeptKeys(), fleet)) {
-                    agent.doubts().add(site);
-                }
-            }
-            if (agent.doubts().cover(site)) {
-                refuse(agent, site, SealDoubts.CAUSE);
-                continue;
-            }
-            if (nameless) {
-                continue;
-            }
-            if (message.hasClaim() && lostSettings.delays(message, loop.nowMs())) {
-                continue;
-            }
-            if ((message.hasClaim() || message.hasAppend()) && lostSettings.awaitsGeneration()) {
-                continue;
-            }
-            urgent |= agent.isUrgent(message);
-            byShard.computeIfAbsent(fleet.shardOf(site), unused -> new ArrayList<>())
-                    .add(agent.vouchFor(message));
-        }
-        for (Int2ObjectMap.Entry<List<FromSite>> batch : byShard.int2ObjectEntrySet()) {
-            agent.shardBits |= bitOf(batch.getIntKey());
-            HostedShard shard = shards.get(batch.getIntKey());
-            if (shard != null) {
-                shard.inbox().offer(agent, batch.getValue(), urgent);
-            }
-        }
-    }
-
-    private void refuse(AgentLink agent, int site, String cause) {
-        refused.add(agent.certificate(), cause);
-        outbox.add(agent, ToSite.newBuilder().setSite(site).setError(cause));
-        outbox.flush();
-    }
-
-    private void takeKept(AgentLink agent, FromSite message, ClusterView fleet) {
-        int site = message.getSite();
-        SiteKeys kept = message.getKeptKeys();
-        SiteOrigin origin = fleet.originOf(site);
-        // Whatever is offered counts as the site's report.
-        if (origin.hasUnheard()
-                && (message.getMovedAway()
-                        || OutdatedTables.isBehind(message, origin.getUnheard().getOpener()))) {
-            return;
-        }
-        // The table that an agent has not read comes with the keys that an earlier one kept.
-        boolean unheard = origin.hasUnheard()
-                && (kept.hasSealed()
-                        || (message.hasAttach() && !message.getAttach().getTableUnread()));
-        boolean differs =
-                !kept.getSealed().getSettings().equals(fleet.settingsOf(site).toByteString());
-        if ((unheard || differs) && !agent.doubts().cover(site)) {
-            lostSettings.onSite(site, kept, unheard);
-        }
-        List<Long> marks = message.hasHello()
-                ? message.getHello().getRevokedTokensList()
-                : message.getAttach().getRevokedTokensList();
-        if (!marks.equals(fleet.settings().getRevokedTokensList())) {
-            lostSettings.onRevokedTokens(marks, agent.certificate());
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
@@ -27,6 +28,7 @@ public final class SitePort implements LinkHandler {
 
     private final Network network;
     private final ProbePort probes;
+    private final ChannelPort channels;
     private final List<LinkLane> lanes = new ArrayList<>();
     private final AtomicInteger accepted = new AtomicInteger();
 
@@ -46,17 +48,19 @@ public final class SitePort implements LinkHandler {
                 .toList();
         SiteTraffic traffic = new SiteTraffic(loops.get(0).nowMs());
         LinkQuota quota = new LinkQuota();
+        Function<Loop, AgentFrames> reader =
+                loop -> new AgentFrames(loop, node, network.guard(), traffic, lostSettings, refused, catalogs, shards);
+        Loop datagrams = platform.newLoop("datagrams");
+        this.channels = new ChannelPort(platform, datagrams, reader.apply(datagrams), node.counters(), probes);
         for (Loop loop : loops) {
             lanes.add(new LinkLane(
                     loop,
                     node,
                     network.guard(),
-                    traffic,
+                    reader.apply(loop),
                     quota,
                     probes,
-                    lostSettings,
-                    refused,
-                    catalogs,
+                    channels,
                     shards,
                     directoryChecked));
         }
@@ -64,7 +68,7 @@ public final class SitePort implements LinkHandler {
 
     /** Call it once the node knows its fleet. */
     public void listen(Address address) {
-        probes.bind(address, lanes.get(0).loop());
+        channels.bind(address);
         network.listen(address, this::nextLoop, network.paced(this));
     }
 

@@ -17,6 +17,8 @@ public enum Counter {
     /** Those that were dropped, since their site was past its limits. */
     MESSAGES_THROTTLED,
     MESSAGES_SHED,
+    /** Those that were forged, repeated, or under keys that have ended. */
+    DATAGRAMS_REFUSED,
     MESSAGES_PASSED_ON,
     SNAPSHOTS_SENT,
     AGENTS_DROPPED,

@@ -78,6 +78,11 @@ public final class PrivateNetwork {
         }
 
         @Override
+        public DatagramPort bindForChannels(Address address, Loop loop, DatagramHandler handler) {
+            return real.bindForChannels(ANY_PORT, loop, handler);
+        }
+
+        @Override
         public BurstSender bursts() {
             return real.bursts();
         }

@@ -21,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BatchReader;
+import tv.tiercast.runtime.BurstSender.Datagram;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.DatagramSieve;
-import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Network.DatagramHandler;
 
 /** A UDP port that reads and writes in batches. */
@@ -43,7 +43,7 @@ final class RealDatagramPort implements DatagramPort {
     private final DatagramHandler handler;
     private final Channel channel;
     private final Address address;
-    private final byte[] data = new byte[Network.MAX_DATAGRAM_BYTES];
+    private final byte[] data;
     private final Runnable flush = this::flush;
     private final Bundles bundles;
     private final SharedSocket shared;
@@ -63,7 +63,8 @@ final class RealDatagramPort implements DatagramPort {
     private @Nullable InetSocketAddress recipient;
     private int readInARow;
 
-    RealDatagramPort(Address wanted, RealLoop loop, DatagramHandler handler) {
+    RealDatagramPort(Address wanted, int maxBytes, RealLoop loop, DatagramHandler handler) {
+        this.data = new byte[maxBytes];
         InetSocketAddress local = wanted.resolveToListen();
         boolean everyAddress = !local.isUnresolved() && local.getAddress().isAnyLocalAddress();
         Bootstrap bootstrap = bootstrap(loop, new Reader(this, this)).option(ChannelOption.AUTO_READ, false);
@@ -81,6 +82,7 @@ final class RealDatagramPort implements DatagramPort {
 
     /** A companion is made on the loop, so it cannot wait to be bound. Until it is, it is not {@link #isActive}. */
     private RealDatagramPort(InetSocketAddress local, RealDatagramPort wildcard) {
+        this.data = wildcard.data;
         this.loop = wildcard.loop;
         this.handler = wildcard.handler;
         this.channel = bootstrap(loop, new Reader(wildcard, this))
@@ -99,7 +101,7 @@ final class RealDatagramPort implements DatagramPort {
         });
     }
 
-    private static Bootstrap bootstrap(RealLoop loop, Reader reader) {
+    private Bootstrap bootstrap(RealLoop loop, Reader reader) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.netty())
                 .channel(Transport.datagramChannel())
@@ -108,11 +110,11 @@ final class RealDatagramPort implements DatagramPort {
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(BUFFER_BYTES / 2, BUFFER_BYTES))
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new FixedRecvByteBufAllocator(Network.MAX_DATAGRAM_BYTES * (Transport.EPOLL ? BATCH : 1))
+                        new FixedRecvByteBufAllocator(data.length * (Transport.EPOLL ? BATCH : 1))
                                 .maxMessagesPerRead(BATCH * BATCHES_PER_READ))
                 .handler(reader);
         if (Transport.EPOLL) {
-            bootstrap.option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, Network.MAX_DATAGRAM_BYTES);
+            bootstrap.option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, data.length);
         }
         return bootstrap;
     }
@@ -251,6 +253,16 @@ final class RealDatagramPort implements DatagramPort {
     }
 
     @Override
+    public void sendAtOnce(InetSocketAddress to, byte[] bytes) {
+        Datagram datagram = new Datagram(this, to, bytes);
+        if (Transport.EPOLL) {
+            shared.send(datagram);
+        } else {
+            loop.execute(datagram::sendInTurn);
+        }
+    }
+
+    @Override
     public void sendBundled(InetSocketAddress to, byte[] data, int length) {
         if (bundles.add(to, data, length)) {
             flushSoon();
@@ -273,8 +285,7 @@ final class RealDatagramPort implements DatagramPort {
         channel.flush();
     }
 
-    @Override
-    public void markAsControl() {
+    void markAsControl() {
         channel.config().setOption(ChannelOption.IP_TOS, Transport.CONTROL_TOS);
     }
 
@@ -283,8 +294,8 @@ final class RealDatagramPort implements DatagramPort {
         if (Transport.EPOLL) {
             channel.config().setOption(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, 0);
             channel.config()
-                    .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(Network.MAX_DATAGRAM_BYTES)
-                            .maxMessagesPerRead(BATCH * BATCHES_PER_READ));
+                    .setRecvByteBufAllocator(
+                            new FixedRecvByteBufAllocator(data.length).maxMessagesPerRead(BATCH * BATCHES_PER_READ));
         }
     }
 

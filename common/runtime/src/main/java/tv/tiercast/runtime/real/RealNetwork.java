@@ -29,6 +29,7 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.RecentLines;
+import tv.tiercast.runtime.SealedChannel;
 import tv.tiercast.runtime.Urgency;
 
 /** TCP with mutual TLS, and UDP. */
@@ -169,7 +170,14 @@ final class RealNetwork implements Network {
 
     @Override
     public DatagramPort bind(Address address, Loop loop, DatagramHandler handler) {
-        return new RealDatagramPort(address, (RealLoop) loop, handler).startReading();
+        return new RealDatagramPort(address, MAX_DATAGRAM_BYTES, (RealLoop) loop, handler).startReading();
+    }
+
+    @Override
+    public DatagramPort bindForChannels(Address address, Loop loop, DatagramHandler handler) {
+        RealDatagramPort port = new RealDatagramPort(address, SealedChannel.MAX_BYTES, (RealLoop) loop, handler);
+        port.markAsControl();
+        return port.startReading();
     }
 
     @Override

@@ -2,7 +2,6 @@ package tv.tiercast.runtime.real;
 
 import com.google.common.collect.Lists;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -11,7 +10,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import tv.tiercast.runtime.BurstSender;
-import tv.tiercast.runtime.Network;
 
 /** Shares bursts out among a few threads, since nearly all of a datagram's cost is the kernel's, on the sender's core. */
 final class SenderThreads implements BurstSender {
@@ -20,8 +18,6 @@ final class SenderThreads implements BurstSender {
     /** About 0.1 ms of sending, which is also all that a thread holds up when it loses its core. */
     private static final int DATAGRAMS_PER_PARCEL = 24;
 
-    private final ThreadLocal<ByteBuffer> scratch =
-            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(Network.MAX_DATAGRAM_BYTES));
     private final AtomicLong lastBurst = new AtomicLong();
     private final ThreadPoolExecutor threads;
 
@@ -37,7 +33,7 @@ final class SenderThreads implements BurstSender {
                 new PriorityBlockingQueue<>(),
                 work -> factory.newThread(() -> {
                     first.run();
-                    scratch.get().clear(); // made now, and not in the first cut
+                    SharedSocket.prepareThread();
                     work.run();
                 }));
         threads.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy()); // only once stopped
@@ -79,9 +75,8 @@ final class SenderThreads implements BurstSender {
             if (next >= parcels.size()) {
                 return;
             }
-            ByteBuffer buffer = scratch.get();
             for (Datagram datagram : parcels.get(next)) {
-                ((RealDatagramPort) datagram.from()).shared().send(datagram, buffer);
+                ((RealDatagramPort) datagram.from()).shared().send(datagram);
             }
             if (sent.incrementAndGet() == parcels.size()) {
                 whenSent.run();

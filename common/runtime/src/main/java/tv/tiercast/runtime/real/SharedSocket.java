@@ -9,10 +9,13 @@ import java.util.concurrent.locks.StampedLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.BurstSender.Datagram;
+import tv.tiercast.runtime.SealedChannel;
 
 /** A UDP port's socket as threads other than its loop's may write to it. The kernel lets them all send at once. */
 final class SharedSocket {
     private static final Logger LOG = LoggerFactory.getLogger(SharedSocket.class);
+    private static final ThreadLocal<ByteBuffer> SCRATCH =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(SealedChannel.MAX_BYTES));
 
     private final Channel channel;
     private final RealLoop loop;
@@ -25,8 +28,13 @@ final class SharedSocket {
         this.loop = loop;
     }
 
-    /** @param scratch a direct buffer of the calling thread's */
-    void send(Datagram datagram, ByteBuffer scratch) {
+    /** Spares the calling thread's first datagram an allocation. */
+    static void prepareThread() {
+        SCRATCH.get().clear();
+    }
+
+    void send(Datagram datagram) {
+        ByteBuffer scratch = SCRATCH.get();
         Socket socket = (Socket) ((UnixChannel) channel).fd();
         int length = datagram.bytes().length;
         scratch.put(0, datagram.bytes());

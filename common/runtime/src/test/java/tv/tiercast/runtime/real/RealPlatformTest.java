@@ -28,6 +28,7 @@ import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Network.DatagramHandler;
 import tv.tiercast.runtime.Redialer;
 import tv.tiercast.runtime.SiteSet;
@@ -302,7 +303,8 @@ class RealPlatformTest {
         RealPlatform platform = keep(RealPlatform.withoutLinks());
         RealLoop loop = platform.newLoop("udp");
         DatagramHandler handler = (from, data, length) -> server.queue.add(new String(data, 0, length, UTF_8));
-        RealDatagramPort unfinished = new RealDatagramPort(Address.loopback(0), loop, handler);
+        RealDatagramPort unfinished =
+                new RealDatagramPort(Address.loopback(0), Network.MAX_DATAGRAM_BYTES, loop, handler);
         DatagramPort other = platform.network().bind(Address.loopback(0), loop, handler);
         loop.execute(() -> other.send(unfinished.address().resolve(), "early".getBytes(UTF_8), 5));
         for (int round = 0; round < 2; round++) {

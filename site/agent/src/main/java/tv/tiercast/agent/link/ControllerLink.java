@@ -27,6 +27,7 @@ import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Link.Precedence;
 import tv.tiercast.runtime.Release;
+import tv.tiercast.runtime.SealedChannel;
 
 /** A lane's link to one controller, and what that controller last said on it. */
 public final class ControllerLink extends BatchedLink<FromSite> {
@@ -42,11 +43,18 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     /** A frame is read only when it is whole, so its first messages should not wait for many more. */
     private static final int FULL_FRAME_BYTES = 16 << 10;
 
+    /** It leaves room for what a frame has beside its messages. */
+    private static final int FULL_POST_BYTES = SealedChannel.MAX_FRAME_BYTES - 48;
+
+    private static final int MESSAGE_HEADER_BYTES = 3;
+    private static final long ASK_FOR_KEYS_EVERY_MS = 1_000;
+
     /** The longest that the last pieces of a frame are taken to be on their way. */
     private static final long LAST_PIECES_MS = 1_000;
 
     final Address address;
     final ControllerEchoes echoes;
+    final DatagramPath path;
     private final Controllers controllers;
     private final Int2ObjectMap<ShardPresence> shards = new Int2ObjectOpenHashMap<>();
     int id = UNKNOWN;
@@ -68,16 +76,20 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     private long connections;
 
     private final List<FromSite> summaries = new ArrayList<>();
+    private final List<FromSite> posts = new ArrayList<>();
+    private int postBytes;
+    private long keysDueMs;
     private int batchBytes;
     private long batchBeganMs;
 
     /** When each of the frames was begun that are in this connection's backlog, or have only just left it. */
     private Queue<Long> backlog = new ArrayDeque<>(0);
 
-    ControllerLink(Address address, SiteClock clock, Controllers controllers) {
+    ControllerLink(Address address, SiteClock clock, DatagramPath path, Controllers controllers) {
         super(Identity.Role.CONTROLLER, clock);
         this.address = address;
         this.echoes = new ControllerEchoes(clock);
+        this.path = path;
         this.controllers = controllers;
         shards.defaultReturnValue(ShardPresence.getDefaultInstance());
     }
@@ -91,6 +103,60 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     public boolean hasRoom() {
         Link link = link();
         return link != null && link.carrier().queuedBytes() < CONGESTED_BYTES;
+    }
+
+    /** Whether anything can be posted. That needs no link. */
+    public boolean isReachable() {
+        return link() != null || path.hasKeys();
+    }
+
+    public static boolean fitsADatagram(FromSite message) {
+        return message.getSerializedSize() <= FULL_POST_BYTES;
+    }
+
+    /** Queues a message that fits a datagram until {@link #flushPosts}. It must get an answer, and may be lost, repeated or overtaken. */
+    public void post(FromSite message) {
+        if (postBytes + message.getSerializedSize() > FULL_POST_BYTES) {
+            flushPosts();
+        }
+        postBytes += MESSAGE_HEADER_BYTES + message.getSerializedSize();
+        posts.add(message);
+    }
+
+    void flushPosts() {
+        if (!posts.isEmpty()) {
+            post(AgentFrame.newBuilder().addAllMessages(posts).setProtocol(SiteProtocol.VERSION));
+            posts.clear();
+            postBytes = 0;
+        }
+    }
+
+    /** Sends a small frame now, in a datagram. While datagrams go unanswered, it takes the link too. */
+    void post(AgentFrame.Builder frame) {
+        Link link = link();
+        long nowMs = clock.nowMs();
+        if (link != null && !path.hasKeys() && nowMs >= keysDueMs) {
+            keysDueMs = nowMs + ASK_FOR_KEYS_EVERY_MS;
+            frame.setWantsDatagramKeys(true);
+        }
+        boolean byLink = link != null && path.isInDoubt();
+        byte[] bytes = frame.setNowMs(nowMs).setHearsNoDatagrams(byLink).build().toByteArray();
+        path.send(bytes);
+        if (link != null && byLink) {
+            link.send(bytes, frame.getMessagesCount() == 0 ? Precedence.AHEAD : Precedence.IN_TURN);
+        }
+    }
+
+    /** Takes any datagram, which may be another controller's. */
+    void onDatagram(byte[] data, int length) {
+        byte[] frame = path.open(data, length);
+        try {
+            if (frame != null) {
+                take(ControllerFrame.parseFrom(frame), true);
+            }
+        } catch (InvalidProtocolBufferException e) {
+            path.forget(); // it is then asked on the link, which is closed if it does the same there
+        }
     }
 
     /** A summary shows that its site's owner is alive, so it waits behind no backlog. No decision waits for link states. */
@@ -153,6 +219,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         requireNonNull(link())
                 .send(AgentFrame.newBuilder().setOfAnotherCluster(true).build().toByteArray());
         echoes.forgetKey();
+        path.forget();
         refuse(KeptSettings.OF_ANOTHER_CLUSTER);
     }
 
@@ -214,7 +281,10 @@ public final class ControllerLink extends BatchedLink<FromSite> {
 
     @Override
     void read(byte[] bytes) throws InvalidProtocolBufferException {
-        ControllerFrame frame = ControllerFrame.parseFrom(bytes);
+        take(ControllerFrame.parseFrom(bytes), false);
+    }
+
+    private void take(ControllerFrame frame, boolean byDatagram) {
         // A presence comes before any record on a link, and only releases that are too old leave the time out.
         if (frame.hasPresence() && frame.getPresence().getWallMs() == 0) {
             refuse(Release.TOO_OLD);
@@ -228,6 +298,10 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         onRevocations(frame.getRevocationsList());
         if (frame.hasProbeKey()) {
             echoes.onKey(frame.getProbeKey(), requireNonNull(link()).dialled());
+        }
+        if (frame.hasDatagramKeys() && !byDatagram) {
+            Link link = requireNonNull(link());
+            path.onKeys(frame.getDatagramKeys(), requireNonNull(link.dialled()), link.peer());
         }
         if (frame.hasEcho()) {
             echoes.onEcho(frame.getEcho());
@@ -249,6 +323,13 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     @Override
     void onLink(boolean up) {
         connections++;
+        if (up) {
+            path.forget();
+            keysDueMs = clock.nowMs() + ASK_FOR_KEYS_EVERY_MS;
+            if (path.lastId() != 0) {
+                sendAlone(AgentFrame.newBuilder().setFormerDatagramKeys(path.lastId()));
+            }
+        }
         batchBytes = 0;
         backlog = new ArrayDeque<>(0);
         openedMs = up ? clock.nowMs() : openedMs;

@@ -54,6 +54,7 @@ public final class Controllers {
 
     private final Listener listener;
     private final DatagramPort probes;
+    private final ControlLoss loss = new ControlLoss();
     private final KeptCatalog catalog = new KeptCatalog();
     private final CatalogFetcher<ControllerLink> fetcher;
     private boolean hasCatalog;
@@ -77,8 +78,8 @@ public final class Controllers {
         this.listener = listener;
         this.fetcher = new CatalogFetcher<>(loop, worker, new Catalogs());
         this.shards = List.of(new ShardRoute(0, clock.nowMs()));
-        this.probes = network.bind(new Address("0.0.0.0", 0), loop, (from, data, length) -> onDatagram(data, length));
-        probes.markAsControl();
+        this.probes = network.bindForChannels(
+                new Address("0.0.0.0", 0), loop, (from, data, length) -> onDatagram(data, length));
     }
 
     public void start(List<Address> seeds) {
@@ -98,6 +99,7 @@ public final class Controllers {
 
     public void flush(long nowMs) {
         for (ControllerLink link : links) {
+            link.flushPosts();
             link.flush(nowMs);
         }
     }
@@ -196,6 +198,7 @@ public final class Controllers {
 
     private void onDatagram(byte[] data, int length) {
         links.forEach(link -> link.echoes.onDatagram(data, length));
+        links.forEach(link -> link.onDatagram(data, length));
         shards.forEach(ShardRoute::listen);
     }
 
@@ -258,7 +261,7 @@ public final class Controllers {
     }
 
     private ControllerLink dial(Address address) {
-        ControllerLink link = new ControllerLink(address, clock, this);
+        ControllerLink link = new ControllerLink(address, clock, new DatagramPath(network, probes, clock, loss), this);
         link.dial(network, routes.apply(address), loop, network.paced(link));
         return link;
     }

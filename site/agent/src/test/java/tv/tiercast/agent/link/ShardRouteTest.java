@@ -29,7 +29,7 @@ class ShardRouteTest {
         Loop lane = agent.newLoop("lane");
         SiteClock clock = new SiteClock(agent, lane);
         DatagramPort port = agent.network().bind(new Address("agent", 7000), lane, (from, data, length) -> {});
-        ControllerLink link = new ControllerLink(silent, clock, null);
+        ControllerLink link = new ControllerLink(silent, clock, new DatagramPath(null, null, clock, null), null);
         link.echoes.onKey(
                 ProbeKey.newBuilder().setId(1).build(),
                 InetSocketAddress.createUnresolved(silent.host(), silent.port()));

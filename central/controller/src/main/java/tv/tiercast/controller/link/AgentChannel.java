@@ -1,0 +1,33 @@
+package tv.tiercast.controller.link;
+
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.runtime.DatagramPort;
+import tv.tiercast.runtime.SealedChannel;
+
+/** Where one agent's datagrams go. {@link ChannelPort} keeps that up to date, and any thread may send. */
+final class AgentChannel {
+    /** @param to has echoed its cookie, so the agent is really there */
+    record Way(SealedChannel channel, DatagramPort from, InetSocketAddress to) {}
+
+    volatile @Nullable Way way;
+
+    /** Of the keys that its last link has brought; 0 if there was none. */
+    volatile long formerId;
+
+    volatile boolean wantsKeys;
+
+    boolean hasAddress() {
+        return way != null;
+    }
+
+    /** Returns false if the frame is too large, or there is no way. */
+    boolean send(byte[] frame) {
+        Way known = way;
+        if (known == null || frame.length > SealedChannel.MAX_FRAME_BYTES) {
+            return false;
+        }
+        known.from.sendAtOnce(known.to, known.channel.seal(0, frame));
+        return true;
+    }
+}

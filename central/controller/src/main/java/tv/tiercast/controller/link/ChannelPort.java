@@ -1,0 +1,206 @@
+package tv.tiercast.controller.link;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.node.Counter;
+import tv.tiercast.controller.node.Counters;
+import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.DatagramKeys;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.Allowance;
+import tv.tiercast.runtime.DatagramPort;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Network;
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.SealedChannel;
+import tv.tiercast.runtime.SleepWatch;
+
+/**
+ * The UDP port of the site port's number, where agents post their small frames. It issues keys for each link, and holds them
+ * only in memory. They outlive the link, since a congested uplink that no link survives still passes some datagrams.
+ */
+final class ChannelPort {
+    /** An agent without a link that is silent for so long has gone. */
+    private static final long SILENCE_MS = 30_000;
+
+    /** Keys are looked after this often, and an agent is issued new ones no more often. */
+    private static final long SWEEP_MS = 250;
+
+    /** The datagrams of one agent for which no site's quota pays. */
+    private static final long UNPAID_PER_SECOND = 500;
+
+    private static final long UNPAID_BURST_MS = 2_000;
+    private static final byte[] NO_FRAME = {};
+
+    private static final class Keyed {
+        final AgentLink agent;
+        final SealedChannel channel;
+        final Allowance unpaid = new Allowance(UNPAID_PER_SECOND, UNPAID_BURST_MS);
+        long heardMs;
+
+        Keyed(AgentLink agent, SealedChannel channel, long nowMs) {
+            this.agent = agent;
+            this.channel = channel;
+            this.heardMs = nowMs;
+        }
+    }
+
+    private final Platform platform;
+    private final Network network;
+    private final Loop loop;
+    private final AgentFrames frames;
+    private final Counters counters;
+    private final ProbePort probes;
+    private final SleepWatch sleepWatch;
+    private final HashFunction cookies;
+    private final long startMs;
+    private final Long2ObjectMap<Keyed> keyed = new Long2ObjectLinkedOpenHashMap<>();
+    private volatile @Nullable DatagramPort port;
+
+    ChannelPort(Platform platform, Loop loop, AgentFrames frames, Counters counters, ProbePort probes) {
+        this.platform = platform;
+        this.network = platform.network();
+        this.loop = loop;
+        this.frames = frames;
+        this.counters = counters;
+        this.probes = probes;
+        this.sleepWatch = new SleepWatch(platform, loop);
+        this.cookies = Hashing.sipHash24(platform.randomLong(), platform.randomLong());
+        this.startMs = loop.nowMs();
+        loop.every(SWEEP_MS, MILLISECONDS, () -> sweep(sleepWatch.hasJustWoken()));
+    }
+
+    /** Call it before any key is issued. */
+    void bind(Address address) {
+        port = network.bindForChannels(address, loop, this::onDatagram);
+    }
+
+    /** Sends the agent its keys. Any thread may call it. */
+    void open(AgentLink agent) {
+        loop.execute(() -> issueKeys(agent));
+    }
+
+    private void issueKeys(AgentLink agent) {
+        byte[] toAgent = randomKey();
+        byte[] toController = randomKey();
+        long id = platform.randomLong();
+        SealedChannel channel = new SealedChannel(id, network.sealer(toAgent), network.sealer(toController));
+        keyed.put(id, new Keyed(agent, channel, loop.nowMs()));
+        DatagramKeys.Builder keys = DatagramKeys.newBuilder()
+                .setId(id)
+                .setToAgent(ByteString.copyFrom(toAgent))
+                .setToController(ByteString.copyFrom(toController));
+        agent.send(ControllerFrame.newBuilder().setDatagramKeys(keys).build().toByteArray());
+    }
+
+    private byte[] randomKey() {
+        return Bytes.concat(Longs.toByteArray(platform.randomLong()), Longs.toByteArray(platform.randomLong()));
+    }
+
+    private void withdraw(Keyed ended) {
+        keyed.remove(ended.channel.id());
+        ended.agent.channel.way = null;
+    }
+
+    private void onDatagram(InetSocketAddress from, byte[] data, int length) {
+        if (!SealedChannel.isOne(data, length)) {
+            probes.onDatagram(requireNonNull(port), from, data, length);
+            return;
+        }
+        if (sleepWatch.hasJustWoken()) {
+            sweep(true);
+        }
+        Keyed sender = keyed.get(SealedChannel.idOf(data));
+        SealedChannel.Opened opened =
+                sender == null || !mayGoOn(sender.agent) ? null : sender.channel.open(data, length);
+        if (sender == null || opened == null) {
+            counters.count(Counter.DATAGRAMS_REFUSED);
+            return;
+        }
+        sender.heardMs = loop.nowMs();
+        if (!sender.unpaid.draw(1, sender.heardMs - startMs)) {
+            counters.count(Counter.MESSAGES_THROTTLED);
+            return;
+        }
+        follow(sender, from, opened);
+        if (frames.onFrame(sender.agent, opened.frame(), true)) {
+            sender.unpaid.refund(1);
+        }
+    }
+
+    private boolean mayGoOn(AgentLink agent) {
+        return agent.isOpen() && network.guard().trusts(agent.peer());
+    }
+
+    /**
+     * Answers go to the newest address that has echoed its cookie. Any other gets only that cookie, in the smallest datagram
+     * that there is, so a forged source gains nothing.
+     */
+    private void follow(Keyed sender, InetSocketAddress from, SealedChannel.Opened opened) {
+        AgentChannel.Way way = sender.agent.channel.way;
+        if (opened.skipped() < 0 || (way != null && way.to().equals(from))) {
+            return;
+        }
+        DatagramPort back = requireNonNull(port).replyPort();
+        long cookie = cookieOf(from, sender.channel.id());
+        boolean echoed = opened.cookie() == cookie;
+        if (echoed) {
+            sender.agent.channel.way = new AgentChannel.Way(sender.channel, back, from);
+        }
+        back.sendAtOnce(from, sender.channel.seal(echoed ? 0 : cookie, NO_FRAME));
+    }
+
+    private long cookieOf(InetSocketAddress address, long id) {
+        long hash = cookies.newHasher()
+                .putLong(id)
+                .putInt(address.getPort())
+                .putBytes(address.getAddress().getAddress())
+                .hash()
+                .asLong();
+        return hash | 1; // 0 stands for none
+    }
+
+    /** An agent names its last keys on its next link. */
+    private void endFormer(AgentLink agent) {
+        Keyed former = agent.channel.formerId == 0 ? null : keyed.get(agent.channel.formerId);
+        if (former != null && former.agent.certificate().equals(agent.certificate())) {
+            former.agent.closeIfUnlinked();
+        }
+    }
+
+    /** A machine that has slept may be a copy of itself, whose nonces have been used. */
+    private void sweep(boolean slept) {
+        long nowMs = loop.nowMs();
+        List<Keyed> ended = new ArrayList<>();
+        for (Keyed each : keyed.values()) {
+            AgentLink agent = each.agent;
+            endFormer(agent);
+            if (slept
+                    || agent.channel.wantsKeys
+                    || !agent.isOpen()
+                    || (!agent.isLinked() && (nowMs - each.heardMs > SILENCE_MS || !mayGoOn(agent)))) {
+                ended.add(each);
+            }
+        }
+        for (Keyed each : ended) {
+            withdraw(each);
+            each.agent.channel.wantsKeys = false;
+            each.agent.closeIfUnlinked();
+            if (each.agent.isOpen()) {
+                issueKeys(each.agent);
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package tv.tiercast.agent.link;
+
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.site.DatagramKeys;
+import tv.tiercast.runtime.DatagramPort;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.Network;
+import tv.tiercast.runtime.SealedChannel;
+
+/**
+ * A lane's sealed datagrams to and from one controller, and whether they pass. All that is posted gets an answer, so a
+ * silence puts the path in doubt. The keys outlive the link that brought them.
+ */
+final class DatagramPath {
+    /** A silence is doubted once it is so much longer than twice the last. That leaves time to renew a lease by the link. */
+    private static final long DOUBT_MS = 100;
+
+    private static final long LONGEST_USUAL_WAIT_MS = 400;
+
+    /** A NAT that changes our address with each datagram must not set off an endless exchange of cookies. */
+    private static final long COOKIES_EVERY_MS = 50;
+
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final byte[] NO_FRAME = {};
+
+    private record Keys(SealedChannel channel, InetSocketAddress to, Identity peer, long sinceMs) {}
+
+    private final Network network;
+    private final DatagramPort port;
+    private final SiteClock clock;
+    private final ControlLoss loss;
+    private @Nullable Keys keys;
+    private long lastId;
+    private long cookie;
+    private long cookieMs;
+    private boolean hasPassed;
+    private long unansweredSinceMs = NEVER;
+    private long lastWaitMs;
+
+    DatagramPath(Network network, DatagramPort port, SiteClock clock, ControlLoss loss) {
+        this.network = network;
+        this.port = port;
+        this.clock = clock;
+        this.loss = loss;
+    }
+
+    /** Asks for a cookie at once, so that the controller can soon answer by datagram. */
+    void onKeys(DatagramKeys issued, InetSocketAddress to, Identity peer) {
+        SealedChannel channel = new SealedChannel(
+                issued.getId(),
+                network.sealer(issued.getToController().toByteArray()),
+                network.sealer(issued.getToAgent().toByteArray()));
+        forget();
+        keys = new Keys(channel, to, peer, clock.nowMs());
+        lastId = issued.getId();
+        send(NO_FRAME);
+    }
+
+    void forget() {
+        keys = null;
+        cookie = 0;
+        cookieMs = 0;
+        hasPassed = false;
+        unansweredSinceMs = NEVER;
+    }
+
+    /** Of the last keys that it has had; 0 if it has had none. */
+    long lastId() {
+        return lastId;
+    }
+
+    /** They end with the controller's certificate. And a machine that has slept may be a copy, whose nonces have been used. */
+    boolean hasKeys() {
+        if (keys != null
+                && (clock.sleptUntilMs() > keys.sinceMs || !network.guard().trusts(keys.peer))) {
+            forget();
+        }
+        return keys != null;
+    }
+
+    /** Whether what is posted should take the link too. */
+    boolean isInDoubt() {
+        return !hasPassed || silentForMs() > DOUBT_MS + 2 * lastWaitMs;
+    }
+
+    /** Since the first datagram that nothing has followed from the controller. */
+    long silentForMs() {
+        return unansweredSinceMs == NEVER ? 0 : clock.nowMs() - unansweredSinceMs;
+    }
+
+    /** Without keys, it is lost. */
+    void send(byte[] frame) {
+        if (hasKeys() && keys != null) {
+            unansweredSinceMs = Math.min(unansweredSinceMs, clock.nowMs());
+            port.sendAtOnce(keys.to, keys.channel.seal(cookie, frame));
+        }
+    }
+
+    /** Takes any datagram, which may be another controller's. Returns its frame, if it is ours and has one. */
+    byte @Nullable [] open(byte[] data, int length) {
+        SealedChannel.Opened opened = keys == null ? null : keys.channel.open(data, length);
+        if (opened == null || !hasKeys()) {
+            return null;
+        }
+        loss.onDatagram(opened.skipped(), clock.nowMs());
+        if (opened.cookie() != 0) {
+            onCookie(opened.cookie());
+            return null;
+        }
+        hasPassed = true;
+        lastWaitMs = unansweredSinceMs == NEVER ? lastWaitMs : Math.min(LONGEST_USUAL_WAIT_MS, silentForMs());
+        unansweredSinceMs = NEVER;
+        return opened.frame().length == 0 ? null : opened.frame();
+    }
+
+    private void onCookie(long sent) {
+        cookie = sent;
+        if (clock.nowMs() - cookieMs >= COOKIES_EVERY_MS) {
+            cookieMs = clock.nowMs();
+            send(NO_FRAME);
+        }
+    }
+}
