@@ -320,16 +320,6 @@ final class TestAgent extends LinkedAgent implements SiteWorld {
     }
 
     @Override
-    public boolean isAReplicaBusy() {
-        return false;
-    }
-
-    @Override
-    public long diskMs() {
-        return 0;
-    }
-
-    @Override
     public long patienceMs(int bytes) {
         return 100;
     }
@@ -351,7 +341,7 @@ final class TestAgent extends LinkedAgent implements SiteWorld {
     }
 
     @Override
-    public void send(SiteAppend append, boolean repeat) {
+    public void send(SiteAppend append, Carriage carriage, boolean repeat) {
         send(header().setAppend(append).setRelay(true));
     }
 

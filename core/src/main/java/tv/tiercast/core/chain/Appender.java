@@ -1,6 +1,8 @@
 package tv.tiercast.core.chain;
 
-import java.util.ArrayDeque;
+import com.google.protobuf.CodedOutputStream;
+import com.google.common.primitives.Ints;
+import tv.tiercast.core.chain.SiteWorld.Carriage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -11,46 +13,37 @@ import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
-/** Numbers one owner's steps, and sends them to the controllers until they are stored or voided. */
+/**
+ * Numbers one owner's steps, and sends them to the controllers until they are stored or voided. Each datagram has all the
+ * steps that are unanswered, so it makes up for any that was lost or overtaken. Those that fit none go on the link, in order.
+ */
 final class Appender {
     /** The longest that an idle owner waits to say what it has delivered. */
     static final long REPORT_MS = 200;
 
-    /** Controllers that take longer to answer are slow or busy. */
-    private static final long PROMPT_MS = 50;
-
-    /** After so many in a row that no disk explains, the controllers count as busy. */
-    private static final int LATE_RECEIPTS = 3;
-
     /** The history dates a record by its planning, unless it was delivered this much later. */
     private static final long LATE_MS = 500;
 
-    /** A longer tail is repeated only once an inquiry has shown that it is lost. It is more often late, and its copies would keep busy controllers from ever catching up. */
-    private static final int STEPS_REPEATED_UNASKED = 2;
+    /** An append of this size fits a datagram, with its sender's header. */
+    static final int POSTED_BYTES = 1_060;
 
-    /** So many steps, and one for so many viewers, may wait for {@link #WINDOW_MS}. If they wait longer, fewer may. */
-    private static final int WINDOW_STEPS = 4;
-
-    private static final int VIEWERS_PER_STEP = 128;
-    private static final long WINDOW_MS = 400;
-    /** One for the moves that are due, and one for a request. */
-    private static final int LEAST_WINDOW = 2;
+    /** Every so many repeats take the link, in case the path drops only the larger datagrams. */
+    private static final int LINKED_REPEATS_ONE_IN = 3;
 
     private static final long NEVER = Long.MAX_VALUE;
-
-    private record Sending(long version, long atMs) {}
 
     private final SiteWorld world;
     private final SiteLimits limits;
     private final Owner owner;
     private final long firstVersion;
     private final List<ChainStep> unstored = new ArrayList<>();
-    private final ArrayDeque<Sending> unanswered = new ArrayDeque<>();
+    private final AppendWindow window;
 
     private final List<LateInstall> late = new ArrayList<>(0);
     private long lastLateWallMs;
     private long lastVersion;
     private long sentVersion;
+    private long linkedVersion;
     private long storedVersion;
     private boolean answered = true;
 
@@ -60,15 +53,12 @@ final class Appender {
     private long confirmedRevision;
     private long cutVersion;
     private long versionBeforeCut;
-    private long inquiries;
 
-    // The first inquiry that is unanswered, or 0, and the newest version that was sent before it.
-    private long openInquiry;
-    private long inquiredVersion;
-    private boolean lost;
+    // What the last append said.
+    private long reportedVersion;
+    private long reportedRevision;
 
-    private long lastTookMs;
-    private int lateReceipts;
+    private boolean rerouted;
     private long reportMs = NEVER;
     private long repeatMs = NEVER;
 
@@ -76,6 +66,7 @@ final class Appender {
         this.world = world;
         this.limits = limits;
         this.owner = owner;
+        this.window = new AppendWindow(owner.getClockId());
         this.firstVersion = firstVersion;
         this.lastVersion = firstVersion - 1;
         this.sentVersion = lastVersion;
@@ -100,30 +91,9 @@ final class Appender {
         return nextVersion() - Math.max(firstVersion, Math.min(storedVersion, deliveredVersion)) <= span;
     }
 
-    /**
-     * The site time before which routine work should gather. Behind busy controllers about two appends are under way, however
-     * many requests come. Their queues would otherwise grow until no measurement outlasts them, and nobody could be raised.
-     */
+    /** See {@link AppendWindow#gathersUntilMs}. */
     long gathersUntilMs() {
-        // A slow disk takes any number of appends in one sync, and one that gathered would only miss that sync.
-        if (unanswered.isEmpty() || lateReceipts < LATE_RECEIPTS) {
-            return 0;
-        }
-        long waitedMs = unanswered.getLast().atMs - unanswered.getFirst().atMs;
-        return unanswered.getLast().atMs + Math.max(waitedMs, lastTookMs / 2);
-    }
-
-    /**
-     * Whether a site of this size may add routine work. Behind busy controllers the backlog stays at the sites, where
-     * requests keep their priorities and no measurement grows old. Holding back would not quicken a long path or a disk.
-     */
-    boolean hasRoom(int viewers) {
-        long waitedMs = unanswered.isEmpty() ? 0 : world.nowMs() - unanswered.getFirst().atMs;
-        long queuedMs = Math.max(lastTookMs, waitedMs);
-        return unstored.size() < LEAST_WINDOW
-                || queuedMs < PROMPT_MS
-                || !world.isAReplicaBusy()
-                || unstored.size() * queuedMs < (WINDOW_STEPS + viewers / VIEWERS_PER_STEP) * WINDOW_MS;
+        return window.gathersUntilMs();
     }
 
     /** Takes the step of the {@link #nextVersion}, which voids all that follow its parent. */
@@ -148,7 +118,7 @@ final class Appender {
 
     void onDelivered(long version) {
         deliveredVersion = version;
-        reportMs = Math.min(reportMs, world.nowMs() + Math.max(REPORT_MS, unanswered.isEmpty() ? 0 : lastTookMs));
+        reportMs = Math.min(reportMs, world.nowMs() + REPORT_MS);
     }
 
     /** Call it for each install, as soon as that is confirmed. None is dated before a late one that it follows. */
@@ -186,37 +156,35 @@ final class Appender {
 
     void onReceipt(SiteReceipt receipt) {
         answered = true;
-        if (receipt.getStoredVersion() > storedVersion) {
-            storedVersion = receipt.getStoredVersion();
-            unstored.removeIf(step -> Steps.versionOf(step) <= storedVersion);
-            while (!unanswered.isEmpty() && unanswered.getFirst().version <= storedVersion) {
-                lastTookMs = world.nowMs() - unanswered.removeFirst().atMs;
-            }
-
-            lateReceipts = lastTookMs - world.diskMs() >= PROMPT_MS ? lateReceipts + 1 : 0;
-
-            repeatMs = world.nowMs() + patienceMs();
-        }
-        if (openInquiry != 0 && (receipt.getInquiry() >= openInquiry || storedVersion >= inquiredVersion)) {
-            openInquiry = 0;
-            lost = storedVersion < inquiredVersion;
-            repeatMs = lost ? world.nowMs() : repeatMs;
-        }
+        window.onReceipt(receipt.getStoredVersion(), Math.max(0, world.nowMs() - receipt.getSentMs()));
         baseVersion = Math.max(baseVersion, receipt.getBaseVersion());
         late.removeIf(install -> install.getLastVersion() <= baseVersion);
         confirmedRevision = Math.max(confirmedRevision, receipt.getSavedRevision());
-        if (unstored.isEmpty() && baseVersion >= deliveredVersion && confirmedRevision >= savedRevision) {
-            repeatMs = NEVER;
+        boolean stored = receipt.getStoredVersion() > storedVersion;
+        if (stored) {
+            storedVersion = receipt.getStoredVersion();
+            unstored.removeIf(step -> Steps.versionOf(step) <= storedVersion);
+        }
+        if (unstored.isEmpty() && baseVersion >= reportedVersion && confirmedRevision >= reportedRevision) {
+            window.onProgress();
+            repeatMs = rerouted ? repeatMs : NEVER;
+        } else if (stored) {
+            window.onProgress();
+            repeatMs = rerouted ? repeatMs : world.nowMs() + patienceMs();
         }
     }
 
+    /** It takes the link, so that it comes before what is sent there next. */
     void reportNow() {
-        reportMs = reportMs == NEVER ? NEVER : world.nowMs();
+        if (baseVersion < deliveredVersion || confirmedRevision < savedRevision) {
+            send(false, true);
+        }
         flush();
     }
 
     /** What the last leader had may be lost. Even an idle owner asks, in case the new one lacks what was acknowledged. */
     void repeatNow() {
+        rerouted = true;
         repeatMs = world.nowMs();
     }
 
@@ -224,40 +192,41 @@ final class Appender {
         return Math.min(reportMs, repeatMs);
     }
 
-    /** Sends the new steps, after any repeat that is due. */
+    /** Sends the new steps, or a repeat if one is due. */
     void flush() {
         long nowMs = world.nowMs();
-        if (nowMs >= repeatMs) {
-            repeatMs = nowMs + patienceMs();
-            repeat();
-        }
-        if (lastVersion > sentVersion || nowMs >= reportMs) {
-            SiteAppend.Builder append =
-                    report().addAllSteps(takenAtOnce(unstored.subList(countSent(), unstored.size())));
-            if (lastVersion > sentVersion) {
-                unanswered.add(new Sending(lastVersion, nowMs));
-            }
-            sentVersion = lastVersion;
-            repeatMs = repeatMs == NEVER ? nowMs + patienceMs() : repeatMs;
-            world.send(append.build(), false);
+        if (rerouted) {
+            rerouted = false;
+            window.onProgress();
+            send(true, false);
+        } else if (nowMs >= repeatMs) {
+            send(true, window.onRepeat() % LINKED_REPEATS_ONE_IN == 0);
+        } else if (lastVersion > sentVersion || nowMs >= reportMs) {
+            send(false, false);
         }
     }
 
-    /** It has all the steps, in order, since one that is lost fails the rest. */
-    private void repeat() {
-        SiteAppend.Builder append = report();
-        if (lost || countSent() <= STEPS_REPEATED_UNASKED) {
-            lost = false;
-            openInquiry = 0;
-            append.addAllSteps(takenAtOnce(unstored.subList(0, countSent())));
-        } else {
-            append.setInquiry(++inquiries);
-            if (openInquiry == 0) {
-                openInquiry = inquiries;
-                inquiredVersion = sentVersion;
-            }
+    private void send(boolean repeat, boolean needsLink) {
+        long nowMs = world.nowMs();
+        if (lastVersion > sentVersion) {
+            window.onSent(lastVersion, nowMs);
+            sentVersion = lastVersion;
         }
-        world.send(append.build(), true);
+        SiteAppend.Builder append = report();
+        int bytes = bytesOf(unstored);
+        boolean posted = !needsLink
+                && bytes < POSTED_BYTES
+                && bytes + append.build().getSerializedSize() <= POSTED_BYTES;
+        int skipped = posted || repeat ? 0 : countLinked();
+        linkedVersion = posted ? 0 : lastVersion;
+        if (skipped == 0 || repeatMs == NEVER) {
+            repeatMs = nowMs + patienceMs();
+        }
+        world.send(
+                append.addAllSteps(takenAtOnce(unstored.subList(skipped, unstored.size())))
+                        .build(),
+                posted ? Carriage.POSTED : skipped == 0 ? Carriage.LINKED : Carriage.FOLLOWING,
+                repeat);
     }
 
     /** A leader takes no more in one append, and a repeat brings the rest. */
@@ -273,9 +242,9 @@ final class Appender {
     }
 
     /** Of the unstored steps. */
-    private int countSent() {
+    private int countLinked() {
         int count = unstored.size();
-        while (count > 0 && Steps.versionOf(unstored.get(count - 1)) > sentVersion) {
+        while (count > 0 && Steps.versionOf(unstored.get(count - 1)) > linkedVersion) {
             count--;
         }
         return count;
@@ -283,7 +252,10 @@ final class Appender {
 
     private SiteAppend.Builder report() {
         reportMs = NEVER;
+        reportedVersion = deliveredVersion;
+        reportedRevision = savedRevision;
         return SiteAppend.newBuilder()
+                .setSentMs(world.nowMs())
                 .setEpoch(owner.getEpoch())
                 .setClockId(owner.getClockId())
                 .setDeliveredVersion(deliveredVersion)
@@ -294,7 +266,14 @@ final class Appender {
     }
 
     private long patienceMs() {
-        return world.patienceMs(
-                unstored.stream().mapToInt(ChainStep::getSerializedSize).sum());
+        return window.patienceMs(world.patienceMs(bytesOf(unstored)));
+    }
+
+    private static int bytesOf(List<ChainStep> steps) {
+        long bytes = 0;
+        for (ChainStep step : steps) {
+            bytes += CodedOutputStream.computeMessageSize(SiteAppend.STEPS_FIELD_NUMBER, step);
+        }
+        return Ints.saturatedCast(bytes);
     }
 }

@@ -119,7 +119,7 @@ public final class ChainKeeper {
     /** Stores the steps up to the first that breaks a rule. It throws nothing, whatever the append holds. */
     public SiteReceipt append(SiteAppend append, Delivery onDelivered) {
         SiteReceipt.Builder receipt =
-                SiteReceipt.newBuilder().setAsker(append.getClockId()).setInquiry(append.getInquiry());
+                SiteReceipt.newBuilder().setAsker(append.getClockId()).setSentMs(append.getSentMs());
 
         if (isFromFormerOwner(append)) {
             return receipt.setBroken(BrokenRule.NOT_THE_OWNER).setOwner(granted).build();

@@ -118,14 +118,14 @@ final class ChainWriter implements Tenure {
         if (owesRecord || newBudget() != null || !parkings().isEmpty()) {
             return 0;
         }
-        if (!appender.hasRoom(chain.end().size()) || room.triesAMove()) {
+        if (room.triesAMove()) {
             return Long.MAX_VALUE;
         }
         if (world.nowMs() < installer.takesDeadlinesAtMs()) {
             return installer.takesDeadlinesAtMs();
         }
         if (requests >= FULL_BATCH) {
-            return 0;
+            return interrupted ? 0 : appender.gathersUntilMs();
         }
         long dueMs = requests > 0
                 ? 0

@@ -32,6 +32,8 @@ public final class SiteSteward {
     }
 
     private static final int GRANT_BYTES_PER_VIEWER = 40;
+
+    private static final long LEAST_CLAIM_GAP_MS = 50;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private final SiteParts parts;
@@ -340,7 +342,7 @@ public final class SiteSteward {
 
     private long claimDueMs() {
         long everyMs = grantOwed
-                ? world.patienceMs(copy.table().size() * GRANT_BYTES_PER_VIEWER)
+                ? Math.max(LEAST_CLAIM_GAP_MS, world.patienceMs(copy.table().size() * GRANT_BYTES_PER_VIEWER))
                 : world.claimEveryMs(copy.isRead());
         return everyMs == Long.MAX_VALUE ? everyMs : Math.max(0, claimedMs + everyMs);
     }

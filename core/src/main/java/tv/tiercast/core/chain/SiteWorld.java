@@ -78,14 +78,8 @@ public interface SiteWorld {
      */
     long claimEveryMs(boolean tableRead);
 
-    /** How long a message of this size may go unanswered before it is sent again. */
+    /** The least time for which a message of this size may go unanswered before it is sent again. */
     long patienceMs(int bytes);
-
-    /** How long the leader's disks take over a commit; 0 if it is too busy to tell. */
-    long diskMs();
-
-    /** Whether one of the shard's controllers says that it is short of CPU. */
-    boolean isAReplicaBusy();
 
     /** Whether storing takes so long that the {@link #measurements} lack reports which a plan needs. */
     default boolean outlastsReports() {
@@ -103,7 +97,7 @@ public interface SiteWorld {
     void send(SiteClaim claim);
 
     /** It is a repeat if an earlier one has gone unanswered. */
-    void send(SiteAppend append, boolean repeat);
+    void send(SiteAppend append, Carriage carriage, boolean repeat);
 
     /** On the link that the steward was last told of, and on no later one. */
     void send(ForwarderCall call);
@@ -125,6 +119,16 @@ public interface SiteWorld {
 
     /** The forwarder has confirmed these records, so their leaves and refusals may be answered. */
     void onDelivered(List<SiteRecord> records);
+
+    /** How an append travels. */
+    enum Carriage {
+        /** In a datagram, with all the unanswered steps. */
+        POSTED,
+        /** On the link, with all of them too. */
+        LINKED,
+        /** On the link, with those that it has not yet carried. */
+        FOLLOWING
+    }
 
     /**
      * How well the agent is in touch.

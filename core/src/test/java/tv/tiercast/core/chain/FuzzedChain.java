@@ -106,7 +106,6 @@ final class FuzzedChain {
             case SLOW_PATH ->
                 during(on -> {
                     site.tripMs = on ? random.nextInt(20, 700) : 5;
-                    site.busy = site.tripMs % 2 == 0;
                 });
             case OLD_REPORTS -> during(on -> site.reportAgeMs = on ? random.nextInt(4_000, 4_850) : 1_000);
             case FORWARDER_RESTARTS -> {

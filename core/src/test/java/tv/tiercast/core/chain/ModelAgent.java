@@ -329,16 +329,6 @@ final class ModelAgent implements SiteWorld {
     }
 
     @Override
-    public boolean isAReplicaBusy() {
-        return site.busy;
-    }
-
-    @Override
-    public long diskMs() {
-        return 0;
-    }
-
-    @Override
     public long patienceMs(int bytes) {
         return 50 + 4 * site.tripMs;
     }
@@ -356,7 +346,7 @@ final class ModelAgent implements SiteWorld {
     }
 
     @Override
-    public void send(SiteAppend append, boolean repeat) {
+    public void send(SiteAppend append, Carriage carriage, boolean repeat) {
         site.judge.onWritten(append);
         if (sendsToControllers) {
             site.overWan(() -> site.shard.onAppend(this, append));

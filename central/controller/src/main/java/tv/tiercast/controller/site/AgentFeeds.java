@@ -148,7 +148,7 @@ final class AgentFeeds {
     void send(SiteReceipt receipt) {
         for (Agent agent : agents) {
             if (agent.clockId == receipt.getAsker() && looksToUs(agent)) {
-                host.outbox().add(agent.link, toSite().setReceipt(receipt));
+                host.outbox().post(agent.link, toSite().setReceipt(receipt));
             }
         }
     }
@@ -156,7 +156,9 @@ final class AgentFeeds {
     /** For what the log does not hold, so that a relay would not send it by itself. */
     void reply(MessageOrigin origin, ToSite.Builder message) {
         message.setSite(log.site());
-        if (origin.link() != null) {
+        if (origin.link() != null && message.hasReceipt()) {
+            host.outbox().post(origin.link(), message);
+        } else if (origin.link() != null) {
             host.outbox().add(origin.link(), message);
         } else {
             host.tell(origin.passedOnBy(), PeerMessage.newBuilder().setPassBack(message));
@@ -175,12 +177,13 @@ final class AgentFeeds {
     private void push(Agent agent) {
         ClusterView fleet = host.node().fleet();
         if (lacksGranted(agent)
-                || lacksDeclared(agent, fleet)
                 || lacksEntry(agent, fleet)
                 || lacksKeys(agent, fleet)
                 || lacksPorts(agent)
                 || hasLostPorts(agent, fleet)) {
             host.outbox().add(agent.link, newsFor(agent, fleet));
+        } else if (lacksDeclared(agent, fleet)) {
+            host.outbox().post(agent.link, newsFor(agent, fleet));
         }
     }
 

@@ -105,6 +105,10 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return link != null && link.carrier().queuedBytes() < CONGESTED_BYTES;
     }
 
+    public boolean isLinked() {
+        return link() != null;
+    }
+
     /** Whether anything can be posted. That needs no link. */
     public boolean isReachable() {
         return link() != null || path.hasKeys();

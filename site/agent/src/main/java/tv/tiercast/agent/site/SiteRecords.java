@@ -132,7 +132,7 @@ final class SiteRecords {
             site.observe(message.getGranted());
         }
         if (message.hasReceipt()) {
-            take(message.getReceipt(), from, nowMs);
+            take(message.getReceipt(), from);
         }
         if (message.getWantLinkStates() != 0 && site.ownership.owned()) {
             steward.reportDelivery();
@@ -148,8 +148,7 @@ final class SiteRecords {
         }
     }
 
-    private void take(SiteReceipt receipt, ControllerLink from, long nowMs) {
-        courier.onReceipt(nowMs);
+    private void take(SiteReceipt receipt, ControllerLink from) {
         if (receipt.getBroken() == BrokenRule.UNFIT_STEP || receipt.getBroken() == BrokenRule.HISTORY_LOST) {
             site.lane
                     .log()

@@ -140,18 +140,8 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
-    public boolean isAReplicaBusy() {
-        return site.shard().isAReplicaBusy();
-    }
-
-    @Override
     public boolean outlastsReports() {
         return records.inputs.lackReports(nowMs());
-    }
-
-    @Override
-    public long diskMs() {
-        return site.shard().diskMs();
     }
 
     @Override
@@ -182,8 +172,8 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
-    public void send(SiteAppend append, boolean repeat) {
-        records.courier.sendAppend(records.reports.header(append.getClockId()).setAppend(append), repeat, nowMs());
+    public void send(SiteAppend append, Carriage carriage, boolean repeat) {
+        records.courier.sendAppend(records.reports.header(append.getClockId()).setAppend(append), carriage, repeat);
     }
 
     @Override

@@ -203,16 +203,6 @@ final class SyntheticSite implements SyntheticWorld {
     }
 
     @Override
-    public boolean isAReplicaBusy() {
-        return lane.links().isLeaderBusy(id);
-    }
-
-    @Override
-    public long diskMs() {
-        return lane.links().diskMs(id);
-    }
-
-    @Override
     public void send(SiteClaim claim) {
         lane.links()
                 .toLeader(withKept(header())
@@ -224,7 +214,7 @@ final class SyntheticSite implements SyntheticWorld {
     }
 
     @Override
-    public void send(SiteAppend append, boolean repeat) {
+    public void send(SiteAppend append, Carriage carriage, boolean repeat) {
         append.getStepsList().forEach(step -> stores.onSent(Steps.versionOf(step), lane.nowNanos()));
         lane.tally().appends++;
         lane.tally().repeats += repeat ? 1 : 0;

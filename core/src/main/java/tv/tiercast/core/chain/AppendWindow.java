@@ -1,0 +1,85 @@
+package tv.tiercast.core.chain;
+
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+
+/**
+ * Paces one owner's appends by how they are answered, since the controllers' cost is the number of messages. A few may be
+ * under way, however many requests come. Behind a late answer records gather, and repeats back off. The backlog so stays
+ * at the sites, where requests keep their priorities and no measurement grows old.
+ */
+final class AppendWindow {
+    /** So many go at once while answers are on time. Further ones are spread evenly over a round trip. */
+    private static final int FREE_APPENDS = 4;
+
+    private static final long LONGEST_PATIENCE_MS = 1_000;
+    private static final int MOST_DOUBLINGS = 6;
+
+    /** Sites that have missed the same answer repeat over this share of their patience, and not together. */
+    private static final int JITTER_DIVISOR = 4;
+
+    private record Sending(long version, long atMs) {}
+
+    private final ArrayDeque<Sending> unanswered = new ArrayDeque<>();
+    private final SplittableRandom jitter;
+
+    // The smoothed wait for a receipt and its deviation, as in RFC 6298.
+    private double usualMs = Double.NaN;
+    private double deviationMs;
+
+    private int repeats;
+
+    AppendWindow(long seed) {
+        this.jitter = new SplittableRandom(seed);
+    }
+
+    /** An append has brought new steps, up to this version. */
+    void onSent(long version, long nowMs) {
+        unanswered.add(new Sending(version, nowMs));
+    }
+
+    /** Returns how many there have been in a row. */
+    int onRepeat() {
+        return ++repeats;
+    }
+
+    /** The controllers have taken something, or there is a new way to them. */
+    void onProgress() {
+        repeats = 0;
+    }
+
+    void onReceipt(long storedVersion, long waitedMs) {
+        while (!unanswered.isEmpty() && unanswered.getFirst().version <= storedVersion) {
+            unanswered.removeFirst();
+        }
+        if (Double.isNaN(usualMs)) {
+            usualMs = Math.min(waitedMs, LONGEST_PATIENCE_MS);
+        }
+        // One pause must not slow the repeats of the next seconds.
+        double errorMs = Math.min(waitedMs - usualMs, 2 * lateAfterMs() + 1);
+        usualMs += errorMs / 8;
+        deviationMs += (Math.abs(errorMs) - deviationMs) / 4;
+    }
+
+    /** The site time before which routine work should gather. Behind a late answer, each gap is twice the last. */
+    long gathersUntilMs() {
+        if (unanswered.isEmpty()) {
+            return 0;
+        }
+        long lastMs = unanswered.getLast().atMs;
+        long spanMs = lastMs - unanswered.getFirst().atMs;
+        long gapMs = Math.max(unanswered.size() < FREE_APPENDS ? 0 : spanMs / FREE_APPENDS, spanMs - lateAfterMs());
+        return gapMs == 0 ? 0 : lastMs + gapMs;
+    }
+
+    /** How long to wait for a receipt before the next repeat. */
+    long patienceMs(long leastMs) {
+        long doubledMs = Math.max(leastMs, lateAfterMs()) << Math.min(repeats, MOST_DOUBLINGS);
+        long waitMs = Math.max(leastMs, Math.min(LONGEST_PATIENCE_MS, doubledMs));
+        return waitMs + jitter.nextLong(waitMs / JITTER_DIVISOR + 1);
+    }
+
+    private long lateAfterMs() {
+        return Double.isNaN(usualMs) ? 0 : (long) (usualMs + 4 * deviationMs);
+    }
+}
