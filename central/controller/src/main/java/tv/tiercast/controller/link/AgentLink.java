@@ -1,5 +1,11 @@
 package tv.tiercast.controller.link;
 
+import java.util.Map;
+import java.util.List;
+import java.util.Collection;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import tv.tiercast.protocol.site.Echo;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -18,45 +24,132 @@ import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 
-/** A link from an agent. Any thread may send on it. */
+/** An agent as one handshake has shown it: its link, and the datagrams that may outlive that. Any thread may send to it. */
 public final class AgentLink {
     private static final Logger LOG = LoggerFactory.getLogger(AgentLink.class);
 
     /** An agent this far behind is dropped; it dials again, and is then sent what it lacks. */
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
+    /** However often an agent asks, its shards repeat a revision no more often. */
+    private static final long LEAST_REPEAT_GAP_MS = 30;
+
     private final Link link;
     private final Counters counters;
     private final Int2LongOpenHashMap savedRevisions = new Int2LongOpenHashMap();
     private final SealDoubts doubts;
     private volatile boolean open = true;
+    private volatile boolean linked = true;
     private volatile long configVersion;
     private byte @Nullable [] refusal;
 
-    /** Presences since the last frame. */
-    final AtomicInteger silentTicks = new AtomicInteger();
+    /** Its lane's rounds since the link's last frame. */
+    int silentRounds;
 
     /** Those that wait for their answers. */
     final AtomicInteger catalogRequests = new AtomicInteger();
 
-    /** The shards that it has spoken for, by {@link LinkLane#bitOf}. */
-    long shardBits;
+    /** The shards that it has asked about, by {@link SiteProtocol#bitOf}. */
+    volatile long shardBits = LinkLane.ALL_SHARDS;
 
-    ProbeKey probeKey = ProbeKey.getDefaultInstance();
+    final AgentChannel channel = new AgentChannel();
 
-    /** The time that the newest frame bore, and when the link's loop read it. */
-    long agentMs;
+    /** As it last said. Until it has, it may hear none. */
+    volatile boolean hearsNoDatagrams = true;
 
-    long readMs;
+    /** The newest time that the agent has sent by any way and by the link, and when we read the former. */
+    private record Heard(long agentMs, long linksAgentMs, long atMs) {}
+
+    private volatile Heard heard;
+    private volatile long linkHeardMs;
+    private final AtomicLong framesSent = new AtomicLong();
+
+    /** By site: the revisions that it has been sent, and has not confirmed. */
+    private final Map<Integer, Long> unconfirmed = new ConcurrentHashMap<>(0);
+
+    private long repeatAtMs = Long.MIN_VALUE;
 
     public AgentLink(Link link, Counters counters, Settings settings) {
         this.doubts = new SealDoubts(settings);
         this.link = link;
         this.counters = counters;
+        this.linkHeardMs = link.loop().nowMs();
+        this.heard = new Heard(0, 0, linkHeardMs);
     }
 
+    /** Call it for each frame, while holding this. */
+    void onHeard(long agentMs, boolean byDatagram, long nowMs) {
+        Heard last = heard;
+        long linksMs = byDatagram ? last.linksAgentMs : Math.max(last.linksAgentMs, agentMs);
+        heard = agentMs >= last.agentMs ? new Heard(agentMs, linksMs, nowMs) : new Heard(last.agentMs, linksMs, last.atMs);
+        linkHeardMs = byDatagram ? linkHeardMs : nowMs;
+    }
+
+    /** When its newest frame came, by any way. */
+    public long heardMs() {
+        return heard.atMs;
+    }
+
+    long linkSilentMs() {
+        return link.loop().nowMs() - linkHeardMs;
+    }
+
+    /** Dates a frame that is about to be sent. */
+    Echo.Builder echo() {
+        Heard last = heard;
+        long nowMs = link.loop().nowMs();
+        return Echo.newBuilder()
+                .setAgentMs(last.agentMs)
+                .setHeldMs(last.agentMs == 0 ? 0 : nowMs - last.atMs)
+                .setControllerMs(nowMs)
+                .setLinkFrames(linked ? framesSent.get() : Long.MAX_VALUE)
+                .setLinkLagMs(last.agentMs - last.linksAgentMs);
+    }
+
+    /** For a frame that takes the link without {@link #send}. */
+    byte[] counted(byte[] frame) {
+        framesSent.incrementAndGet();
+        return frame;
+    }
+
+    public void awaitConfirmation(int site, long revision) {
+        if (revision > 0) {
+            unconfirmed.put(site, revision);
+        }
+    }
+
+    void onConfirmed(int site, long revision) {
+        unconfirmed.remove(site, revision);
+    }
+
+    /** The sites whose revisions should be sent again now. Call it while holding this. */
+    Collection<Integer> takeRepeats(long nowMs) {
+        if (unconfirmed.isEmpty() || nowMs < repeatAtMs) {
+            return List.of();
+        }
+        repeatAtMs = nowMs + LEAST_REPEAT_GAP_MS;
+        return unconfirmed.keySet();
+    }
+
+    /** Whether anything may still reach it. */
     public boolean isOpen() {
         return open;
+    }
+
+    /** Whether {@link #send} reaches it. */
+    public boolean isLinked() {
+        return open && linked;
+    }
+
+    /** Sends a frame that may be lost, repeated or overtaken: in a datagram if it can, or else on the link. */
+    public void post(byte[] frame) {
+        if (open && (!channel.send(frame) || hearsNoDatagrams)) {
+            send(frame);
+        }
+    }
+
+    Identity peer() {
+        return link.peer();
     }
 
     public SealDoubts doubts() {
@@ -69,7 +162,7 @@ public final class AgentLink {
 
     /** Whether it has sent a frame in the last second. */
     public boolean isSpeaking() {
-        return open && silentTicks.get() * SiteProtocol.PRESENCE_MS <= 1_000;
+        return isLinked() && linkSilentMs() <= 1_000;
     }
 
     /** Whether a presence would overtake something. */
@@ -80,8 +173,8 @@ public final class AgentLink {
     void send(byte[] frame, Link.Precedence precedence) {
         if (link.queuedBytes() > MAX_QUEUED_BYTES) {
             drop("it does not read what it is sent");
-        } else if (open) {
-            link.send(frame, precedence);
+        } else if (isLinked()) {
+            link.send(counted(frame), precedence);
         }
     }
 
@@ -152,11 +245,20 @@ public final class AgentLink {
     /** An agent that heard nothing would dial again, and be served until it next showed its release. */
     void repeatRefusal() {
         if (refusal != null && link.queuedBytes() == 0) {
-            link.send(refusal);
+            link.send(counted(refusal));
+        }
+    }
+
+    void closeIfUnlinked() {
+        if (!linked) {
+            open = false;
         }
     }
 
     void onClosed() {
-        open = false;
+        linked = false;
+        if (!channel.hasAddress()) {
+            open = false;
+        }
     }
 }

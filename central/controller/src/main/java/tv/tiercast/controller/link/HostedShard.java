@@ -4,6 +4,8 @@ import tv.tiercast.protocol.site.ShardPresence;
 
 /** A shard on this controller, as other loops see it. */
 public interface HostedShard {
+    int number();
+
     ShardInbox inbox();
 
     ShardPresence presence();

@@ -86,6 +86,11 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     }
 
     @Override
+    public int number() {
+        return replica.shard();
+    }
+
+    @Override
     public ShardInbox inbox() {
         return inbox;
     }

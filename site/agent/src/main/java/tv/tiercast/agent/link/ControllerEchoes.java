@@ -26,22 +26,16 @@ final class ControllerEchoes {
     private final RoundTrips roundTrips = new RoundTrips();
     private long stampMs;
     private long provedMs;
-    private long readMs;
     private long framesStampMs;
     private long framesSinceMs;
     private long controllerMs = Long.MIN_VALUE;
     private long spokeAfterMs;
-    private boolean overtook;
     private long heardMs;
     private long stallEndedMs;
 
     private long askedMs;
     private long backOffMs;
     private long unansweredSinceMs = NEVER;
-
-    // The newest question, append or claim, and the first of them that followed an echo of all the earlier ones.
-    private long expectedMs;
-    private long expectingSinceMs;
 
     ControllerEchoes(SiteClock clock) {
         this.clock = clock;
@@ -50,11 +44,9 @@ final class ControllerEchoes {
     /** A new link may be to a new process, and has yet to carry anything. */
     void onNewLink() {
         controllerMs = Long.MIN_VALUE;
-        overtook = false;
         askedMs = 0;
         backOffMs = 0;
         unansweredSinceMs = NEVER;
-        expectedMs = 0;
     }
 
     /** Whether the last question is this old, and older still the longer the controller has been silent. */
@@ -66,13 +58,6 @@ final class ControllerEchoes {
         askedMs = nowMs;
         unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
         backOffMs = clock.jitter(Math.min(LONGEST_GAP_MS, nowMs - unansweredSinceMs), 0.25);
-        expectEcho(nowMs);
-    }
-
-    /** Something has been sent that the controller should answer. */
-    void expectEcho(long nowMs) {
-        expectingSinceMs = expectedMs > readMs ? expectingSinceMs : nowMs;
-        expectedMs = nowMs;
     }
 
     /** Any frame has come. */
@@ -84,16 +69,14 @@ final class ControllerEchoes {
     }
 
     /** Returns false if the controller has made a later frame that has come already. */
-    boolean onEcho(Echo echo, boolean ofAnswer) {
+    boolean onEcho(Echo echo) {
         long nowMs = clock.nowMs();
         long agentMs = echo.getAgentMs();
         boolean newest = echo.getControllerMs() >= controllerMs;
         if (newest && agentMs != 0) {
             watchForSleep(echo, nowMs);
             roundTrips.add(Math.max(0, nowMs - agentMs - echo.getHeldMs()));
-            overtook = ofAnswer ? echo.getOvertakes() : overtook;
         }
-        readMs = Math.max(readMs, agentMs);
         framesStampMs = agentMs;
         framesSinceMs = Math.min(agentMs + leastMs(Math.min(LONGEST_HOLD_MS, echo.getHeldMs())), nowMs);
         if (framesSinceMs > provedMs) {
@@ -111,21 +94,6 @@ final class ControllerEchoes {
     /** The same for the frame that is being read. */
     long framesSinceMs() {
         return clock.hasSleptSince(framesStampMs) ? 0 : framesSinceMs;
-    }
-
-    /** Whether the newest answer came ahead of frames that the controller has for us. */
-    boolean overtook() {
-        return overtook;
-    }
-
-    /** Whether the controller has said that it has what was sent at this time. */
-    boolean hasRead(long sentMs) {
-        return readMs >= sentMs;
-    }
-
-    /** For how long it has owed an echo. */
-    long lagMs() {
-        return expectedMs > readMs ? clock.nowMs() - Math.max(readMs, expectingSinceMs) : 0;
     }
 
     /** The first question since it was last heard; {@link #NEVER} if there is none. */

@@ -32,6 +32,7 @@ import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Link.Precedence;
 import tv.tiercast.runtime.Release;
+import tv.tiercast.runtime.SealedChannel;
 
 /** A lane's link to one controller, and what that controller last said on it. */
 public final class ControllerLink extends BatchedLink<FromSite> {
@@ -44,17 +45,21 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     /** TCP has then backed off so far that a new link is quicker, once the path is mended. */
     private static final long UNANSWERED_MS = 3_000;
 
-    /** Longer than the wait for a question, and its answer, take together. */
-    private static final long BEHIND_MS = 500;
-
     /** A frame is read only when it is whole, so its first messages should not wait for many more. */
     private static final int FULL_FRAME_BYTES = 16 << 10;
+
+    /** It leaves room for what a frame has beside its messages. */
+    private static final int FULL_POST_BYTES = SealedChannel.MAX_FRAME_BYTES - 48;
+
+    private static final int MESSAGE_HEADER_BYTES = 3;
+    private static final long ASK_FOR_KEYS_EVERY_MS = 1_000;
 
     /** The longest that the last pieces of a frame are taken to be on their way. */
     private static final long LAST_PIECES_MS = 1_000;
 
     final Address address;
     final ControllerEchoes echoes;
+    final DatagramPath path;
     private final Controllers controllers;
     private final Int2ObjectMap<ShardPresence> shards = new Int2ObjectOpenHashMap<>();
     int id = UNKNOWN;
@@ -71,23 +76,34 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     Controllers.@Nullable Fetched catalog;
 
     long openedMs;
+    private long closedMs;
     private long checkInAtMs;
+    private long linkAskAtMs;
+    private LinkProgress progress = new LinkProgress();
+
+    /** Of the connections before this one. */
+    private long formerProvedMs;
+
     private long connections;
 
     /** By site: the revisions that it has sent since the last question. */
     private final Map<Integer, Long> revisions = new TreeMap<>();
 
     private final List<FromSite> summaries = new ArrayList<>();
+    private final List<FromSite> posts = new ArrayList<>();
+    private int postBytes;
+    private long keysDueMs;
     private int batchBytes;
     private long batchBeganMs;
 
     /** When each of the frames was begun that are in this connection's backlog, or have only just left it. */
     private Queue<Long> backlog = new ArrayDeque<>(0);
 
-    ControllerLink(Address address, SiteClock clock, Controllers controllers) {
+    ControllerLink(Address address, SiteClock clock, DatagramPath path, Controllers controllers) {
         super(Identity.Role.CONTROLLER, clock);
         this.address = address;
         this.echoes = new ControllerEchoes(clock);
+        this.path = path;
         this.controllers = controllers;
         shards.defaultReturnValue(ShardPresence.getDefaultInstance());
     }
@@ -103,6 +119,70 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return link != null && link.carrier().queuedBytes() < CONGESTED_BYTES;
     }
 
+    public boolean isLinked() {
+        return link() != null;
+    }
+
+    /** Whether anything can be posted. That needs no link. */
+    public boolean isReachable() {
+        return link() != null || path.hasKeys();
+    }
+
+    public static boolean fitsADatagram(FromSite message) {
+        return message.getSerializedSize() <= FULL_POST_BYTES;
+    }
+
+    /** Queues a message that fits a datagram until {@link #flushPosts}. It must get an answer, and may be lost, repeated or overtaken. */
+    public void post(FromSite message) {
+        if (postBytes + message.getSerializedSize() > FULL_POST_BYTES) {
+            flushPosts();
+        }
+        postBytes += MESSAGE_HEADER_BYTES + message.getSerializedSize();
+        posts.add(message);
+    }
+
+    void flushPosts() {
+        if (!posts.isEmpty()) {
+            post(AgentFrame.newBuilder().addAllMessages(posts).setProtocol(SiteProtocol.VERSION), false);
+            posts.clear();
+            postBytes = 0;
+        }
+    }
+
+    /** Sends a small frame now, in a datagram unless it is for the link. While datagrams go unanswered, it takes the link too. */
+    private void post(AgentFrame.Builder frame, boolean onLink) {
+        Link link = link();
+        long nowMs = clock.nowMs();
+        if (link != null && !path.hasKeys() && nowMs >= keysDueMs) {
+            keysDueMs = nowMs + ASK_FOR_KEYS_EVERY_MS;
+            frame.setWantsDatagramKeys(true);
+        }
+        boolean byLink = link != null && path.isInDoubt();
+        byte[] bytes = frame.setNowMs(nowMs).setHearsNoDatagrams(byLink).build().toByteArray();
+        if (!onLink) {
+            path.send(bytes);
+        }
+        if (link != null && (byLink || onLink)) {
+            link.send(bytes, frame.hasQuestion() ? Precedence.AHEAD : Precedence.IN_TURN);
+            if (frame.hasQuestion()) {
+                progress.onAsked(nowMs);
+                checkInAtMs = nowMs + clock.jitter(SiteProtocol.IDLE_LINK_MS, 0.125);
+            }
+        }
+    }
+
+    /** Takes any datagram, which may be another controller's. */
+    void onDatagram(byte[] data, int length) {
+        byte[] frame = path.open(data, length);
+        try {
+            if (frame != null) {
+                take(ControllerFrame.parseFrom(frame), true);
+            }
+        } catch (InvalidProtocolBufferException e) {
+            path.forget(); // it is then asked on the link, which is closed if it does the same there
+        }
+    }
+
     /** A summary tells which site's owner this is, so it waits behind no backlog. No decision waits for link states. */
     @Override
     public void send(FromSite message) {
@@ -111,7 +191,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             return;
         }
         if (message.hasAppend() || message.hasClaim()) {
-            echoes.expectEcho(clock.nowMs());
+            progress.onSent(clock.nowMs());
         }
         if (message.hasSummary() && link.hasBacklog()) {
             if (summaries.isEmpty()) {
@@ -135,52 +215,45 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     public boolean isStillCarrying(long sentMs) {
         return link() != null
                 && sentMs >= openedMs
-                && (echoes.overtook() || (!backlog.isEmpty() && backlog.element() <= sentMs))
-                && echoes.lagMs() <= Math.min(SiteProtocol.CUT_OFF_MS, STALL_MS + 2 * Math.max(0, heardMs() - sentMs));
+                && (progress.isOvertaken() || (!backlog.isEmpty() && backlog.element() <= sentMs))
+                && progress.lagMs(clock.nowMs()) <= Math.min(SiteProtocol.CUT_OFF_MS, STALL_MS + 2 * Math.max(0, heardMs() - sentMs));
     }
 
-    /** Whether the controller is behind with this link, and has yet to read what it carried at this time. */
-    public boolean stillHolds(long sentMs) {
-        return sentMs >= openedMs && !echoes.hasRead(sentMs) && echoes.lagMs() > BEHIND_MS;
-    }
-
-    /** What the link brings now was sent no earlier than this. */
+    /** The frame that is being read was sent no earlier than this. */
     public long framesSinceMs() {
         return echoes.framesSinceMs();
     }
 
-    /**
-     * Asks a controller that owes something often, and an idle one seldom. Returns when to call it again, unless it is given
-     * work sooner.
-     */
-    long keepInTouch(boolean owesCatalog, long nowMs) {
+    /** Asks on a link often while it lags, and seldom while it is idle. */
+    void keepLinkAlive(boolean owesCatalog, long nowMs) {
         Link link = link();
         if (link == null) {
-            return ControllerEchoes.NEVER;
+            return;
         }
-        if (nowMs - Math.max(echoes.unansweredSinceMs(), clock.runningSinceMs(nowMs)) > UNANSWERED_MS) {
+        if (nowMs - Math.max(progress.unansweredSinceMs(), clock.runningSinceMs(nowMs)) > UNANSWERED_MS) {
             link.abort();
-        } else if (nowMs >= checkInAtMs || owesCatalog || echoes.overtook() || echoes.lagMs() > SiteProtocol.ASK_MS) {
-            askUnlessWithin(SiteProtocol.ASK_MS, nowMs);
+        } else if (nowMs >= checkInAtMs || (nowMs >= linkAskAtMs && (owesCatalog || progress.isInDoubt(nowMs)))) {
+            long waitedMs = Math.min(ControllerEchoes.LONGEST_GAP_MS, nowMs - progress.unansweredSinceMs());
+            linkAskAtMs = nowMs + clock.jitter(Math.max(SiteProtocol.ASK_MS, waitedMs), 0.125);
+            ask(true, nowMs);
+        } else if (nowMs - echoes.unansweredSinceMs() > SiteProtocol.ASK_MS) {
+            askUnlessWithin(SiteProtocol.ASK_MS, nowMs); // or one lost datagram would have it taken for silent
         }
-        return checkInAtMs;
     }
 
     void askUnlessWithin(long gapMs, long nowMs) {
         if (echoes.mayAsk(gapMs, nowMs)) {
-            ask(nowMs);
+            ask(false, nowMs);
         }
     }
 
-    void ask(long nowMs) {
-        Link link = link();
-        if (link != null) {
-            Question.Builder question =
-                    Question.newBuilder().setShards(controllers.shardBits()).putAllRevisions(revisions);
+    void ask(boolean onLink, long nowMs) {
+        if (isReachable()) {
+            revisions.forEach((site, revision) -> post(FromSite.newBuilder().setSite(site).setHadRevision(revision).build()));
             revisions.clear();
-            link.send(AgentFrame.newBuilder().setQuestion(question).setNowMs(nowMs).build().toByteArray(), Precedence.AHEAD);
+            flushPosts();
+            post(AgentFrame.newBuilder().setQuestion(Question.newBuilder().setShards(controllers.shardBits())), onLink);
             echoes.onAsked(nowMs);
-            checkInAtMs = nowMs + clock.jitter(SiteProtocol.IDLE_LINK_MS, 0.125);
         }
     }
 
@@ -200,7 +273,18 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     void refuseAnotherCluster() {
         requireNonNull(link())
                 .send(AgentFrame.newBuilder().setOfAnotherCluster(true).build().toByteArray());
+        path.forget();
         refuse(KeptSettings.OF_ANOTHER_CLUSTER);
+    }
+
+    /** A controller that is killed closes its link, and then says nothing. */
+    boolean isInReach() {
+        return id != UNKNOWN && (isLinked() || (path.hasKeys() && echoes.heardMs() > closedMs));
+    }
+
+    /** See {@link LinkProgress#provedMs}. */
+    long linkProvedMs() {
+        return Math.max(formerProvedMs, progress.provedMs());
     }
 
     ShardPresence presence(int shard) {
@@ -261,6 +345,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     @Override
     void read(byte[] bytes) throws InvalidProtocolBufferException {
         ControllerFrame frame = ControllerFrame.parseFrom(bytes);
+        progress.onFrame();
         // A presence comes before any record on a link, and only releases that are too old leave the time out.
         if (frame.hasPresence() && frame.getPresence().getWallMs() == 0) {
             refuse(Release.TOO_OLD);
@@ -272,22 +357,38 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             return;
         }
         onRevocations(frame.getRevocationsList());
-        echoes.onHeard(heardMs());
-        boolean newest = !frame.hasEcho() || echoes.onEcho(frame.getEcho(), frame.hasPresence());
+        if (frame.hasDatagramKeys()) {
+            Link link = requireNonNull(link());
+            path.onKeys(frame.getDatagramKeys(), requireNonNull(link.dialled()), link.peer());
+        }
+        take(frame, false);
+    }
+
+    private void take(ControllerFrame frame, boolean byDatagram) {
+        long nowMs = clock.nowMs();
+        echoes.onHeard(nowMs);
+        boolean newest = !frame.hasEcho() || echoes.onEcho(frame.getEcho());
+        if (frame.hasEcho() && isLinked() && (newest || !byDatagram)) {
+            progress.onEcho(frame.getEcho(), byDatagram, frame.hasPresence(), framesSinceMs(), nowMs);
+        }
         if (newest && frame.hasPresence()) {
             take(frame.getPresence());
         } else if (newest && frame.getEcho().hasShard()) {
             shards.put(frame.getEcho().getShard().getShard(), frame.getEcho().getShard());
         }
         // One that is too old to vouch for itself is left to be repeated.
-        if (heardMs() - framesSinceMs() < SiteProtocol.LEASE_MS) {
+        if (nowMs - framesSinceMs() < SiteProtocol.LEASE_MS) {
             for (ToSite message : frame.getMessagesList()) {
-                if (message.hasDeclared()) {
+                if (message.getDeclared().getRevision() > 0) {
                     revisions.merge(message.getSite(), message.getDeclared().getRevision(), Math::max);
                 }
             }
         }
-        controllers.onFrame(this, frame, newest);
+        if (byDatagram) {
+            controllers.onPost(this, frame, newest);
+        } else {
+            controllers.onFrame(this, frame, newest);
+        }
     }
 
     private void take(Presence presence) {
@@ -307,10 +408,20 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     @Override
     void onLink(boolean up) {
         connections++;
+        if (up) {
+            path.forget();
+            keysDueMs = clock.nowMs() + ASK_FOR_KEYS_EVERY_MS;
+            if (path.lastId() != 0) {
+                sendAlone(AgentFrame.newBuilder().setFormerDatagramKeys(path.lastId()));
+            }
+        }
         batchBytes = 0;
         backlog = new ArrayDeque<>(0);
         openedMs = up ? clock.nowMs() : openedMs;
+        closedMs = up ? closedMs : clock.nowMs();
         checkInAtMs = 0;
+        formerProvedMs = linkProvedMs();
+        progress = new LinkProgress();
         revisions.clear();
         if (up) {
             echoes.onNewLink();

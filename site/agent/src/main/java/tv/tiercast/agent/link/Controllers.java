@@ -63,6 +63,8 @@ public final class Controllers {
 
     private final Listener listener;
     private final SiteSet sites;
+    private final DatagramPort port;
+    private final ControlLoss loss = new ControlLoss();
     private final KeptCatalog catalog = new KeptCatalog();
     private final CatalogFetcher<ControllerLink> fetcher;
     private boolean hasCatalog;
@@ -94,6 +96,8 @@ public final class Controllers {
         this.fetcher = new CatalogFetcher<>(loop, worker, new Catalogs());
         this.shards = List.of(new ShardRoute(0, new ShardContact(clock, clock.nowMs())));
         this.sites = sites;
+        this.port = network.bindForChannels(
+                new Address("0.0.0.0", 0), loop, (from, data, length) -> onDatagram(data, length));
     }
 
     public void start(List<Address> seeds) {
@@ -115,7 +119,7 @@ public final class Controllers {
         boolean fetching = false;
         for (ControllerLink link : links) {
             boolean owes = fetcher.owesCatalog(link);
-            dueMs = Math.min(dueMs, link.keepInTouch(owes, nowMs));
+            link.keepLinkAlive(owes, nowMs);
             fetching |= owes;
         }
         if (fetching) {
@@ -135,6 +139,7 @@ public final class Controllers {
 
     public void flush(long nowMs) {
         for (ControllerLink link : links) {
+            link.flushPosts();
             link.flush(nowMs);
         }
     }
@@ -184,8 +189,16 @@ public final class Controllers {
         if (hasCatalog || !fetcher.awaitsCatalogOf(from)) {
             takeTopology(from);
         }
+        if (frame.hasTopology()) {
+            onHeard(from);
+        }
+        onPost(from, frame, newest);
+    }
+
+    /** Takes the part of a frame that a datagram may have too. */
+    void onPost(ControllerLink from, ControllerFrame frame, boolean newest) {
         // Before the messages, whose sites may act on the lease at once.
-        if (newest && (frame.hasPresence() || frame.hasTopology())) {
+        if (newest && frame.hasPresence()) {
             onHeard(from);
         } else if (newest && frame.getEcho().hasShard()) {
             onHeardOf(frame.getEcho().getShard().getShard(), from);
@@ -198,7 +211,7 @@ public final class Controllers {
     private void onHeardOf(int number, ControllerLink from) {
         if (number >= 0 && number < shards.size()) {
             ShardRoute shard = shards.get(number);
-            shard.heard(from, from.heardMs());
+            shard.heard(from, clock.nowMs());
             if (!shard.isConfirmedBy(from)) {
                 review();
             }
@@ -206,7 +219,7 @@ public final class Controllers {
     }
 
     private void onHeard(ControllerLink from) {
-        (own.isEmpty() ? shards : own).forEach(shard -> shard.heard(from, from.heardMs()));
+        (own.isEmpty() ? shards : own).forEach(shard -> shard.heard(from, clock.nowMs()));
         review();
     }
 
@@ -246,6 +259,10 @@ public final class Controllers {
             }
         }
         listener.onKeptCatalog(catalog.get());
+    }
+
+    private void onDatagram(byte[] data, int length) {
+        links.forEach(link -> link.onDatagram(data, length));
     }
 
     /** The link has opened or closed. */
@@ -314,7 +331,7 @@ public final class Controllers {
     }
 
     private ControllerLink dial(Address address) {
-        ControllerLink link = new ControllerLink(address, clock, this);
+        ControllerLink link = new ControllerLink(address, clock, new DatagramPath(network, port, clock, loss), this);
         link.dial(network, new Redialer(network, routes.apply(address), loop, SiteProtocol.DEAD_LINK_MS, () -> LONGEST_REDIAL_MS, network.paced(link)));
         return link;
     }

@@ -82,18 +82,13 @@ public final class ShardContact {
         return Math.min(askAtMs, roundAtMs);
     }
 
-    /** An append's receipt is late, which is as good as a late answer. */
-    void onLateReceipt(long nowMs) {
-        roundAtMs = roundAtMs == NEVER ? nowMs : roundAtMs;
-    }
-
     /** A cut waits for the lease, so all replicas are asked however long they have been silent. Call it while that lasts. */
     public void hurry(long nowMs) {
         if (nowMs >= hurryAtMs) {
             hurriedSinceMs = Math.min(hurriedSinceMs, nowMs);
             long gapMs = Math.max(Math.max(FIRST_HURRIED_GAP_MS, roundTrips.usualMs()), nowMs - hurriedSinceMs);
             hurryAtMs = nowMs + clock.jitter(Math.min(LONGEST_GAP_MS, gapMs), 0.25);
-            replicas.forEach(replica -> replica.ask(nowMs));
+            replicas.forEach(replica -> replica.ask(false, nowMs));
         }
     }
 
@@ -112,6 +107,9 @@ public final class ShardContact {
             servedMs = nowMs;
             unservedSinceMs = NEVER;
             askAtMs = Math.max(askAtMs, from.echoes.provedMs() + periodMs);
+        }
+        // If the leader's link lags, another's may not.
+        if (served && nowMs - linkProvedMs() < 2 * SiteProtocol.LEASE_MS) {
             roundAtMs = NEVER;
             roundGapMs = FIRST_ROUND_GAP_MS;
         }
@@ -123,9 +121,9 @@ public final class ShardContact {
                 || nowMs - servedMs > UNSERVED_CUT_OFF_MS;
     }
 
-    /** Whether no replica has shown for too long that it reads our link, counting from no earlier than {@code sinceMs}. */
+    /** Whether no replica has shown for too long that its link keeps up, counting from no earlier than {@code sinceMs}. */
     public boolean isUnheard(long sinceMs, long nowMs) {
-        long provedMs = leaseRenewedMs();
+        long provedMs = linkProvedMs();
         return provedMs != 0 && nowMs - Math.max(provedMs, sinceMs) > LONGEST_UNPROVED_MS;
     }
 
@@ -175,6 +173,14 @@ public final class ShardContact {
 
     long servedMs() {
         return servedMs;
+    }
+
+    private long linkProvedMs() {
+        long provedMs = 0;
+        for (ControllerLink replica : replicas) {
+            provedMs = Math.max(provedMs, replica.linkProvedMs());
+        }
+        return provedMs;
     }
 
     private boolean isOverdue(long askedMs, long nowMs) {

@@ -17,9 +17,6 @@ public final class ShardRoute {
     /** Surveyed further ahead, a viewer that reports every second is at times left with a lone report. */
     private static final long HARMLESS_AHEAD_MS = 1_400;
 
-    private static final long FIRST_HEDGE_MS = 50;
-    private static final long LONGEST_FIRST_HEDGE_MS = 500;
-
     /** The way to the leader. Any change to it may have lost messages in either direction. */
     public record Route(ControllerLink link, boolean relay, long connection, long term, int leader) {}
 
@@ -29,7 +26,6 @@ public final class ShardRoute {
     private @Nullable Route route;
 
     private final ShardContact contact;
-    private double usualWaitMs;
 
     ShardRoute(int number, ShardContact contact) {
         this.number = number;
@@ -77,16 +73,6 @@ public final class ShardRoute {
         return route != null && !contact.isInDoubt(nowMs) && !contact.isUnheard(0, nowMs);
     }
 
-    /** An append has not been answered in time, so the other replicas are asked who leads. */
-    public void onLateAnswer(long nowMs) {
-        contact.onLateReceipt(nowMs);
-    }
-
-    /** How long to wait for the leader before asking through a relay. It grows on a slow path or a busy cluster. */
-    public long hedgeAfterMs() {
-        return Math.min(LONGEST_FIRST_HEDGE_MS, Math.max(FIRST_HEDGE_MS, (long) (2 * usualWaitMs)));
-    }
-
     /**
      * How far ahead to date link states. Behind a slow path or commit they then leave out the reports that would be too
      * old by the time a record that rests on them arrives.
@@ -111,23 +97,8 @@ public final class ShardRoute {
         return route == null ? 0 : commitMs() + route.link().echoes.roundTrips().newestMs();
     }
 
-    /** See {@link SiteWorld#diskMs}. */
-    public long diskMs() {
-        return route == null || route.link().presence(number).getBusy() ? 0 : commitMs();
-    }
-
-    public boolean isAReplicaBusy() {
-        return replicas.stream()
-                .anyMatch(replica ->
-                        replica.link() != null && replica.presence(number).getBusy());
-    }
-
     private long commitMs() {
         return route == null ? 0 : route.link().presence(number).getCommitMs();
-    }
-
-    public void answeredAfter(long waitMs) {
-        usualWaitMs += (Math.min(waitMs, LONGEST_FIRST_HEDGE_MS) - usualWaitMs) / 32;
     }
 
     /** Puts the questions that are due, and returns when the next is. */
@@ -189,7 +160,7 @@ public final class ShardRoute {
         long answeredMs = contact.leaseRenewedMs();
         List<ControllerLink> heard = new ArrayList<>(replicas.size());
         for (ControllerLink link : replicas) {
-            if (link.link() != null && link.id != ControllerLink.UNKNOWN && !link.echoes.isSilentAt(answeredMs)) {
+            if (link.isInReach() && !link.echoes.isSilentAt(answeredMs)) {
                 heard.add(link);
             }
         }

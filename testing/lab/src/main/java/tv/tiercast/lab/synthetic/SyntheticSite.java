@@ -1,5 +1,6 @@
 package tv.tiercast.lab.synthetic;
 
+import tv.tiercast.agent.site.ChainCourier;
 import java.util.Map;
 import java.util.HashMap;
 import java.util.Objects;
@@ -58,7 +59,7 @@ final class SyntheticSite implements SyntheticWorld {
     /** The connection on which each replica has had a hello, from the owner or from a standby. */
     private final Map<ControllerLink, Long> greeted = new HashMap<>();
 
-    private ShardRoute.@Nullable Route route;
+    private final ChainCourier courier;
     private SiteTerms.@Nullable Wanted settings;
     private long clockId;
     private long keysVersion;
@@ -75,6 +76,7 @@ final class SyntheticSite implements SyntheticWorld {
         this.audience = audience;
         this.lane = lane;
         this.beats = id;
+        this.courier = new ChainCourier(() -> lane.shardOf(id));
         this.steward = new SiteSteward(id, this);
         steward.onForwarderLink(true);
     }
@@ -109,9 +111,7 @@ final class SyntheticSite implements SyntheticWorld {
     }
 
     void followRoute() {
-        ShardRoute.Route now = lane.shardOf(id).route();
-        if (!Objects.equals(now, route)) {
-            route = now;
+        if (courier.noticeNewRoute()) {
             greet();
             steward.onNewLeader();
             advance();
@@ -223,18 +223,13 @@ final class SyntheticSite implements SyntheticWorld {
     }
 
     @Override
-    public boolean isAReplicaBusy() {
-        return lane.shardOf(id).isAReplicaBusy();
-    }
-
-    @Override
-    public long diskMs() {
-        return lane.shardOf(id).diskMs();
+    public long patienceMs(int bytes) {
+        return courier.patienceMs(bytes);
     }
 
     @Override
     public void send(SiteClaim claim) {
-        toLeader(withKept(header())
+        courier.sendClaim(withKept(header())
                         .setClockId(claim.getOwner().getClockId())
                         .setClaim(claim)
                         .setAttach(Attach.newBuilder()
@@ -242,11 +237,11 @@ final class SyntheticSite implements SyntheticWorld {
     }
 
     @Override
-    public void send(SiteAppend append, boolean repeat) {
+    public void send(SiteAppend append, Carriage carriage, boolean repeat) {
         append.getStepsList().forEach(step -> stores.onSent(Steps.versionOf(step), lane.nowNanos()));
         lane.tally().appends++;
         lane.tally().repeats += repeat ? 1 : 0;
-        toLeader(header().setAppend(append));
+        courier.sendAppend(header().setAppend(append), carriage, repeat);
     }
 
     @Override
@@ -359,12 +354,6 @@ final class SyntheticSite implements SyntheticWorld {
         FromSite message = header().setSummary(summary).build();
         if (summaries.take(message)) {
             lane.shardOf(id).replicas().forEach(replica -> replica.send(message));
-        }
-    }
-
-    private void toLeader(FromSite.Builder message) {
-        if (route != null) {
-            route.link().send(message.setRelay(route.relay()).build());
         }
     }
 
