@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
  */
 final class AppendWindow {
     /** So many go at once while answers are on time. Further ones are spread evenly over a round trip. */
-    private static final int FREE_APPENDS = 4;
+    private static final int FREE_APPENDS = 3;
 
     private static final long LONGEST_PATIENCE_MS = 1_000;
     private static final int MOST_DOUBLINGS = 6;

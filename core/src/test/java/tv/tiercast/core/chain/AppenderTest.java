@@ -1,14 +1,20 @@
 package tv.tiercast.core.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.core.chain.SiteWorld.Carriage.FOLLOWING;
+import static tv.tiercast.core.chain.SiteWorld.Carriage.LINKED;
+import static tv.tiercast.core.chain.SiteWorld.Carriage.POSTED;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.core.chain.SiteWorld.Carriage;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.ledger.Budget;
@@ -16,80 +22,166 @@ import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 class AppenderTest {
-    private final List<SiteAppend> sent = new ArrayList<>();
+    private static final long PATIENCE_MS = 20;
 
+    private record Sent(Carriage carriage, List<Long> versions) {
+        static Sent by(Carriage carriage, Long... versions) {
+            return new Sent(carriage, List.of(versions));
+        }
+    }
+
+    private final List<Sent> sent = new ArrayList<>();
+    private final ArrayDeque<SiteAppend> unanswered = new ArrayDeque<>();
     private long nowMs = 1;
-    private boolean busy = true;
 
-    /** It keeps what is sent, and its other times are 1 ms. */
     private final SiteWorld world =
             Reflection.newProxy(SiteWorld.class, (proxy, method, arguments) -> switch (method.getName()) {
-                case "send" -> sent.add((SiteAppend) arguments[0]);
+                case "send" -> take((SiteAppend) arguments[0], (Carriage) arguments[1]);
                 case "nowMs" -> nowMs;
-                case "isAReplicaBusy" -> busy;
-                default -> 1L;
+                default -> PATIENCE_MS;
             });
 
     private final Appender appender = new Appender(world, new SiteLimits(world), Owner.getDefaultInstance(), 1);
 
-    @ParameterizedTest
-    @CsvSource({"10, 667, 256", "400, 667, 9", "1000, 667, 4", "9000, 667, 2", "1000, 50000, 158"})
-    void theLongerStepsQueueTheFewerMayWait(long tookMs, int viewers, int steps) {
-        storeOneIn(tookMs);
+    @Test
+    void eachDatagramMakesUpForThoseBeforeIt() {
+        send(10);
+        send(10);
+        answerOldest();
+        send(10);
 
-        assertThat(room(viewers)).isEqualTo(steps);
+        assertThat(sent).containsExactly(Sent.by(POSTED, 1L), Sent.by(POSTED, 1L, 2L), Sent.by(POSTED, 2L, 3L));
     }
 
     @Test
-    void aLongPathOrASlowDiskHoldsNoneBack() {
-        busy = false;
-        storeOneIn(1_000);
+    void stepsFollowAnUnansweredLargeOneOnTheLink() {
+        send(10);
+        send(2_000);
+        send(10);
+        answerOldest();
+        answerOldest();
+        send(10);
 
-        assertThat(room(667)).isEqualTo(VersionSpans.PLANNING);
-    }
-
-    private void storeOneIn(long ms) {
-        addOne();
-        appender.flush();
-        nowMs += ms;
-        appender.onReceipt(SiteReceipt.newBuilder()
-                .setStoredVersion(appender.nextVersion() - 1)
-                .build());
-    }
-
-    private int room(int viewers) {
-        int steps = 0;
-        for (; steps < VersionSpans.PLANNING && appender.hasRoom(viewers); steps++) {
-            addOne();
-        }
-        return steps;
-    }
-
-    private void addOne() {
-        long version = appender.nextVersion();
-        appender.add(Steps.of(SiteRecord.newBuilder()
-                .setParent(version - 1)
-                .setVersion(version)
-                .build()));
+        assertThat(sent)
+                .containsExactly(
+                        Sent.by(POSTED, 1L), Sent.by(LINKED, 1L, 2L), Sent.by(FOLLOWING, 3L), Sent.by(POSTED, 3L, 4L));
     }
 
     @Test
     void anAppendIsNoLargerThanALeaderTakesAndARepeatBringsTheRest() {
-        Budget large = Budget.newBuilder().setLinkMonitor("x".repeat(3 << 20)).build();
-        for (int version = 1; version <= 3; version++) {
-            appender.add(Steps.of(SiteRecord.newBuilder()
-                    .setParent(version - 1)
-                    .setVersion(version)
-                    .setBudget(large)
-                    .build()));
+        for (int i = 0; i < 3; i++) {
+            add(3 << 20);
         }
 
         appender.flush();
-        appender.onReceipt(SiteReceipt.newBuilder().setStoredVersion(2).build());
+        answerOldest();
         appender.repeatNow();
         appender.flush();
 
-        assertThat(Lists.transform(sent, append -> Lists.transform(append.getStepsList(), Steps::versionOf)))
-                .containsExactly(List.of(1L, 2L), List.of(3L));
+        assertThat(sent).containsExactly(Sent.by(LINKED, 1L, 2L), Sent.by(LINKED, 3L));
+    }
+
+    @Test
+    void repeatsBackOffAndSomeTakeTheLink() {
+        send(10);
+        List<Long> gapsMs = new ArrayList<>();
+        for (int i = 0; i < 8; i++) {
+            gapsMs.add(appender.dueAtMs() - nowMs);
+            nowMs = appender.dueAtMs();
+            appender.flush();
+        }
+
+        for (int i = 0; i < gapsMs.size(); i++) {
+            long leastMs = Math.min(1_000, PATIENCE_MS << i);
+            assertThat(gapsMs.get(i)).isBetween(leastMs, leastMs * 5 / 4);
+        }
+        assertThat(gapsMs.subList(6, 8)).doesNotHaveDuplicates();
+        assertThat(Lists.transform(sent.subList(0, 5), Sent::carriage))
+                .containsExactly(POSTED, POSTED, POSTED, LINKED, POSTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {10, 100, 400})
+    void aFewAreUnderWayHoweverManyRequestsCome(long roundTripMs) {
+        playRequestEachMs(10_000, roundTripMs);
+        sent.clear();
+
+        playRequestEachMs(10 * roundTripMs, roundTripMs);
+
+        assertThat(sent.size()).isBetween(30, 70);
+    }
+
+    @Test
+    void recordsGatherBehindALateAnswer() {
+        playRequestEachMs(1_000, 10);
+        sent.clear();
+
+        playRequestEachMs(2_000, 60_000);
+
+        assertThat(sent).hasSizeLessThan(25);
+    }
+
+    @Test
+    void aDeliveryIsReportedOnceAndAtLeisure() {
+        send(10);
+        send(10);
+        answerOldest();
+        appender.onDelivered(1);
+        answerOldest();
+
+        assertThat(appender.dueAtMs()).isEqualTo(nowMs + Appender.REPORT_MS);
+    }
+
+    @Test
+    void aQueryIsAnsweredOnlyBehindAReportThatCannotBeLost() {
+        send(10);
+        answerOldest();
+        appender.onDelivered(1);
+        nowMs = appender.dueAtMs();
+        appender.flush();
+
+        appender.reportNow();
+
+        assertThat(sent.subList(1, sent.size())).containsExactly(Sent.by(POSTED), Sent.by(LINKED));
+    }
+
+    private void playRequestEachMs(long forMs, long roundTripMs) {
+        for (long endMs = nowMs + forMs; nowMs < endMs; nowMs++) {
+            while (!unanswered.isEmpty() && unanswered.getFirst().getSentMs() + roundTripMs <= nowMs) {
+                answerOldest();
+            }
+            if (nowMs >= appender.gathersUntilMs()) {
+                add(10);
+            }
+            appender.flush();
+        }
+    }
+
+    private boolean take(SiteAppend append, Carriage carriage) {
+        unanswered.add(append);
+        return sent.add(new Sent(carriage, Lists.transform(append.getStepsList(), Steps::versionOf)));
+    }
+
+    private void answerOldest() {
+        SiteAppend append = unanswered.remove();
+        appender.onReceipt(SiteReceipt.newBuilder()
+                .setSentMs(append.getSentMs())
+                .setBaseVersion(append.getDeliveredVersion())
+                .setStoredVersion(Iterables.getLast(Lists.transform(append.getStepsList(), Steps::versionOf), 0L))
+                .build());
+    }
+
+    private void send(int bytes) {
+        add(bytes);
+        appender.flush();
+    }
+
+    private void add(int bytes) {
+        long version = appender.nextVersion();
+        appender.add(Steps.of(SiteRecord.newBuilder()
+                .setParent(version - 1)
+                .setVersion(version)
+                .setBudget(Budget.newBuilder().setLinkMonitor("x".repeat(bytes)))
+                .build()));
     }
 }

@@ -57,8 +57,6 @@ final class ModelSite {
     /** One way, between an agent and the controllers. */
     long tripMs = 5;
 
-    boolean busy;
-
     /** The share of those messages that is lost, and also the share that comes twice or late. */
     double mishaps;
 

@@ -245,7 +245,7 @@ class VoidingTest extends ScriptedChain {
         Request change = site.ask(tv, 3);
         await(() -> newcomer.admitted == join && tv.admitted == change);
 
-        assertThat(shard.brokenRules).containsOnly(BrokenRule.UNKNOWN_PARENT);
+        assertThat(shard.brokenRules).isEmpty();
         assertThat(owner.openings).isEqualTo(1);
     }
 

@@ -34,7 +34,9 @@ public final class SimNetwork {
     private final List<List<SimRoute>> routes = new ArrayList<>();
     private final List<Partition> partitions = new ArrayList<>();
     private DatagramFaults datagramFaults = DatagramFaults.NONE;
+    private DatagramFaults sealedFaults = DatagramFaults.NONE;
     private boolean paces;
+    private Tap linkTap = (from, to, bytes) -> bytes;
     private Tap frameTap = (from, to, bytes) -> bytes;
     private Tap frameWatcher = (from, to, bytes) -> bytes;
     private Tap datagramTap = (from, to, bytes) -> bytes;
@@ -108,6 +110,16 @@ public final class SimNetwork {
         datagramFaults = faults;
     }
 
+    /** For sealed datagrams alone, in place of those of {@link #setDatagramFaults}. */
+    public void setSealedFaults(DatagramFaults faults) {
+        sealedFaults = faults;
+    }
+
+    /** It sees the frames of links alone, after the one of {@link #tapFrames}. */
+    public void tapLinks(Tap tap) {
+        linkTap = tap;
+    }
+
     /** It sees the frames of links, and those in sealed datagrams. */
     public void tapFrames(Tap tap) {
         frameTap = tap;
@@ -138,13 +150,18 @@ public final class SimNetwork {
     }
 
     byte @Nullable [] passFrame(Machine from, Machine to, byte[] frame) {
+        byte[] tapped = tapFrame(from, to, frame);
+        return tapped == null ? null : linkTap.pass(from, to, tapped);
+    }
+
+    private byte @Nullable [] tapFrame(Machine from, Machine to, byte[] frame) {
         byte[] seen = frameWatcher.pass(from, to, frame);
         return seen == null ? null : frameTap.pass(from, to, seen);
     }
 
     private byte @Nullable [] passDatagram(Machine from, Machine to, byte[] sent) {
         byte[] data = SealedChannel.isOne(sent, sent.length)
-                ? ClearSealer.withFrame(sent, frame -> passFrame(from, to, frame))
+                ? ClearSealer.withFrame(sent, frame -> tapFrame(from, to, frame))
                 : sent;
         return data == null ? null : datagramTap.pass(from, to, data);
     }
@@ -153,12 +170,14 @@ public final class SimNetwork {
     void carry(SimPort from, SimPort to, byte[] sent) {
         SimRoute route = route(from.machine(), to.machine());
         byte[] data = passDatagram(from.machine(), to.machine(), sent);
-        if (data == null || route.isBlocked() || happens(datagramFaults.lost())) {
+        DatagramFaults faults = SealedChannel.isOne(sent, sent.length) && !sealedFaults.equals(DatagramFaults.NONE)
+ ? sealedFaults : datagramFaults;
+        if (data == null || route.isBlocked() || happens(faults.lost())) {
             return;
         }
-        for (int copies = happens(datagramFaults.repeated()) ? 2 : 1; copies > 0; copies--) {
-            long lateNanos = happens(datagramFaults.late())
-                    ? random.nextLong(datagramFaults.latest().toNanos() + 1)
+        for (int copies = happens(faults.repeated()) ? 2 : 1; copies > 0; copies--) {
+            long lateNanos = happens(faults.late())
+                    ? random.nextLong(faults.latest().toNanos() + 1)
                     : 0;
             timeline.at(timeline.nowNanos() + route.drawDelayNanos() + lateNanos, () -> {
                 SimPort port = addresses.port(to.socketAddress());

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.simulation;
 
+import tv.tiercast.simulator.SimNetwork.DatagramFaults;
 import java.util.List;
 import java.util.stream.IntStream;
 import tv.tiercast.runtime.SiteSet;
@@ -9,13 +10,18 @@ import tv.tiercast.runtime.SiteSet;
  *
  * @param scenario in the format of {@code tiercast run}
  * @param twists what happens that a scenario cannot say
+ * @param posts what befalls the datagrams between agents and controllers, all through the run
  */
-public record Plot(long seed, String scenario, int shards, LadderShape ladders, List<Twist> twists) {
+public record Plot(long seed, String scenario, int shards, LadderShape ladders, List<Twist> twists, DatagramFaults posts) {
     /** Each host is a forwarder and its agents. */
     static final int HOSTS = 2;
 
     public Plot {
         twists = List.copyOf(twists);
+    }
+
+    public Plot(long seed, String scenario, int shards, LadderShape ladders, List<Twist> twists) {
+        this(seed, scenario, shards, ladders, twists, DatagramFaults.NONE);
     }
 
     /** A given scenario, with no twists. */
@@ -42,6 +48,8 @@ public record Plot(long seed, String scenario, int shards, LadderShape ladders, 
                 .append(shards)
                 .append(", ")
                 .append(ladders)
+                .append(", ")
+                .append(posts)
                 .append('\n');
         twists.forEach(twist -> text.append("# ").append(twist).append('\n'));
         return text.toString();

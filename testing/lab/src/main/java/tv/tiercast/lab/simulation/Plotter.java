@@ -1,5 +1,7 @@
 package tv.tiercast.lab.simulation;
 
+import tv.tiercast.simulator.SimNetwork.DatagramFaults;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -68,7 +70,18 @@ public final class Plotter {
         while (mix != Mix.STALLS && mix != Mix.SLOW && random.nextInt(5) == 0) {
             script.add(script.moment(), script.length(), clockFault());
         }
-        return new Plot(seed, fleet + script.toYaml(), shards, ladders(), twists);
+        return new Plot(seed, fleet + script.toYaml(), shards, ladders(), twists, posts());
+    }
+
+    /** The checker excuses nothing for these. */
+    private DatagramFaults posts() {
+        return random.nextBoolean()
+                ? DatagramFaults.NONE
+                : new DatagramFaults(
+                        random.nextDouble(0.05),
+                        random.nextDouble(0.1),
+                        random.nextDouble(0.05),
+                        Duration.ofMillis(random.nextBoolean() ? 30 : 3_000));
     }
 
     private List<Twist> addFaults() {

@@ -71,6 +71,7 @@ public final class Simulation {
         this.scenario = Scenario.parse(plot.scenario());
         this.store = store;
         this.world = new World(plot.seed());
+        world.network().setSealedFaults(plot.posts());
         this.masterKey = MasterKeys.generate(1, world.random()::nextLong);
         this.fleet = new SimFleet(world, scenario, plot.shards());
     }
