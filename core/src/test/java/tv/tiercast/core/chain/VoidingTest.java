@@ -8,7 +8,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.forwarder.Rejected;
 
