@@ -8,7 +8,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.forwarder.Rejected;
 
@@ -245,7 +244,7 @@ class VoidingTest extends ScriptedChain {
         Request change = site.ask(tv, 3);
         await(() -> newcomer.admitted == join && tv.admitted == change);
 
-        assertThat(shard.brokenRules).containsOnly(BrokenRule.UNKNOWN_PARENT);
+        assertThat(shard.brokenRules).isEmpty();
         assertThat(owner.openings).isEqualTo(1);
     }
 
