@@ -1,5 +1,7 @@
 package tv.tiercast.runtime;
 
+import java.util.List;
+import tv.tiercast.runtime.keys.Revocation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
@@ -48,6 +50,17 @@ class LinkGuardTest {
         }
         guard.sweep(agent(2 * secondsLeft, ENROLLED), NOW);
         assertThat(replaced).hasValue(replacedAtOnce);
+    }
+
+    @Test
+    void keysThatOutliveALinkEndWithItsPeersCertificate() {
+        guard.sweep(FORWARDER, NOW.plusSeconds(10));
+        assertThat(guard.trusts(agent(5, null))).isFalse();
+        assertThat(guard.trusts(agent(30, null))).isTrue();
+
+        guard.revoke(List.of(new Revocation("agent", NOW, "signature").toText()));
+        assertThat(guard.trusts(agent(30, null))).isFalse();
+        assertThat(guard.trusts(FORWARDER)).isTrue();
     }
 
     /** It is overdue in its last 7 s. */

@@ -192,8 +192,6 @@ final class AgentFeeds {
                 || lacksPorts(agent)
                 || hasLostPorts(agent, fleet)) {
             host.outbox().add(agent.link, newsFor(agent, fleet));
-        } else if (lacksDeclared(agent, fleet)) {
-            host.outbox().post(agent.link, newsFor(agent, fleet));
         }
     }
 

@@ -144,6 +144,19 @@ public final class Controllers {
         }
     }
 
+    /** The controllers that only their links reach. */
+    public List<Address> blockedToDatagrams() {
+        return links.stream()
+                .filter(link -> link.isLinked() && link.path.isBlocked())
+                .map(link -> link.address)
+                .toList();
+    }
+
+    /** See {@link ControlLoss}. */
+    public boolean haveLostManyDatagrams() {
+        return loss.hasBeenHeavy(clock.nowMs());
+    }
+
     public Optional<NetworkConfig> inheritedCatalog() {
         return catalog.inherited();
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import tv.tiercast.protocol.SiteProtocol;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.site.DatagramKeys;
@@ -21,6 +22,9 @@ final class DatagramPath {
     /** A NAT that changes our address with each datagram must not set off an endless exchange of cookies. */
     private static final long COOKIES_EVERY_MS = 50;
 
+    /** The link has spoken after so many datagrams in a row that got no answer. */
+    private static final int MISSED_IF_BLOCKED = 16;
+
     private static final long NEVER = Long.MAX_VALUE;
     private static final byte[] NO_FRAME = {};
 
@@ -37,6 +41,8 @@ final class DatagramPath {
     private boolean hasPassed;
     private long unansweredSinceMs = NEVER;
     private long lastWaitMs;
+    private boolean sentSinceLinkSpoke;
+    private int missed;
 
     DatagramPath(Network network, DatagramPort port, SiteClock clock, ControlLoss loss) {
         this.network = network;
@@ -62,6 +68,7 @@ final class DatagramPath {
         cookie = 0;
         cookieMs = 0;
         hasPassed = false;
+        missed = 0;
         unansweredSinceMs = NEVER;
     }
 
@@ -84,8 +91,18 @@ final class DatagramPath {
         return !hasPassed || silentForMs() > DOUBT_MS + 2 * lastWaitMs;
     }
 
+    void onLinkSpoke() {
+        missed += sentSinceLinkSpoke && missed < MISSED_IF_BLOCKED ? 1 : 0;
+        sentSinceLinkSpoke = false;
+    }
+
+    /** Whether only the link reaches the controller. */
+    boolean isBlocked() {
+        return missed == MISSED_IF_BLOCKED && silentForMs() > SiteProtocol.CUT_OFF_MS;
+    }
+
     /** Since the first datagram that nothing has followed from the controller. */
-    long silentForMs() {
+    private long silentForMs() {
         return unansweredSinceMs == NEVER ? 0 : clock.nowMs() - unansweredSinceMs;
     }
 
@@ -93,6 +110,7 @@ final class DatagramPath {
     void send(byte[] frame) {
         if (hasKeys() && keys != null) {
             unansweredSinceMs = Math.min(unansweredSinceMs, clock.nowMs());
+            sentSinceLinkSpoke = true;
             port.sendAtOnce(keys.to, keys.channel.seal(cookie, frame));
         }
     }
@@ -109,6 +127,7 @@ final class DatagramPath {
             return null;
         }
         hasPassed = true;
+        missed = 0;
         lastWaitMs = unansweredSinceMs == NEVER ? lastWaitMs : Math.min(LONGEST_USUAL_WAIT_MS, silentForMs());
         unansweredSinceMs = NEVER;
         return opened.frame().length == 0 ? null : opened.frame();

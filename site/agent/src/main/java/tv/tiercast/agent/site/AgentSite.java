@@ -93,7 +93,7 @@ public final class AgentSite implements Standing {
         claimer = new OwnershipClaimer(ownership, ownerDetector, briefings, lane, failure.count() == 0);
         figures = new FigureReports(this, id);
         records = new SiteRecords(this);
-        concerns = new SiteConcerns(id, audience, lane.log());
+        concerns = new SiteConcerns(id, audience, lane.controllers(), lane.log());
         viewerClockId = ViewerClock.id(0, lane.platform().randomLong());
         int slot = (int) (phase * SLOTS);
         surveyAtMs = lane.clock().nowMs() / PERIOD_MS * PERIOD_MS + slot * PERIOD_MS / SLOTS;

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.site;
 
+import tv.tiercast.agent.link.Controllers;
+import tv.tiercast.runtime.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +13,7 @@ import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.LossSpell;
 import tv.tiercast.runtime.SiteLogLines;
 
-/** The alarms that a site's owner raises about its standby and its viewers. Each is logged when it begins. */
+/** The alarms that a site's owner raises about its standby, its viewers and its way to the controllers. Each is logged when it begins. */
 final class SiteConcerns {
     /** Time for a standby to restart. */
     private static final long NO_STANDBY_MS = 10_000;
@@ -27,6 +29,7 @@ final class SiteConcerns {
 
     private final int site;
     private final Audience audience;
+    private final Controllers controllers;
     private final SilenceWatch silence;
     private final SiteLogLines log;
     private List<Concern> raised = List.of();
@@ -37,7 +40,8 @@ final class SiteConcerns {
     private long standbyDueMs;
     private boolean hadSecondAgent;
 
-    SiteConcerns(int site, Audience audience, SiteLogLines log) {
+    SiteConcerns(int site, Audience audience, Controllers controllers, SiteLogLines log) {
+        this.controllers = controllers;
         this.site = site;
         this.audience = audience;
         this.silence = audience.silence();
@@ -102,6 +106,7 @@ final class SiteConcerns {
                     "it steers real video, and cannot show the tiers that have no address: "
                             + Concerns.few(List.copyOf(lacking.values()))));
         }
+        addPathConcerns(concerns);
         logNew(concerns, raised);
         raised = concerns;
         return concerns;
@@ -112,6 +117,23 @@ final class SiteConcerns {
         logNew(present, stalls);
         stalls = present;
         return present;
+    }
+
+    private void addPathConcerns(List<Concern> concerns) {
+        List<Address> blocked = controllers.blockedToDatagrams();
+        if (!blocked.isEmpty()) {
+            concerns.add(concern(
+                    "datagrams_blocked",
+                    false,
+                    "UDP does not pass between it and " + Concerns.few(blocked) + ", so it uses TCP alone"));
+        }
+        if (controllers.haveLostManyDatagrams()) {
+            concerns.add(concern(
+                    "control_loss",
+                    false,
+                    "in the last 10 minutes it lost a third or more of the controllers' packets, so its uplink"
+                            + " may not serve them ahead of video"));
+        }
     }
 
     private void logNew(List<Concern> concerns, List<Concern> before) {
