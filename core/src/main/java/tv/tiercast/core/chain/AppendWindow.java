@@ -27,6 +27,7 @@ final class AppendWindow {
     private double usualMs = Double.NaN;
     private double deviationMs;
 
+    private long lastWaitMs;
     private int repeats;
 
     AppendWindow(long seed) {
@@ -52,8 +53,9 @@ final class AppendWindow {
         while (!unanswered.isEmpty() && unanswered.getFirst().version <= storedVersion) {
             unanswered.removeFirst();
         }
+        lastWaitMs = Math.min(waitedMs, LONGEST_PATIENCE_MS);
         if (Double.isNaN(usualMs)) {
-            usualMs = Math.min(waitedMs, LONGEST_PATIENCE_MS);
+            usualMs = lastWaitMs;
         }
         // One pause must not slow the repeats of the next seconds.
         double errorMs = Math.min(waitedMs - usualMs, 2 * lateAfterMs() + 1);
@@ -68,7 +70,8 @@ final class AppendWindow {
         }
         long lastMs = unanswered.getLast().atMs;
         long spanMs = lastMs - unanswered.getFirst().atMs;
-        long gapMs = Math.max(unanswered.size() < FREE_APPENDS ? 0 : spanMs / FREE_APPENDS, spanMs - lateAfterMs());
+        long shareMs = unanswered.size() < FREE_APPENDS ? 0 : Math.max(spanMs, lastWaitMs) / FREE_APPENDS;
+        long gapMs = Math.max(shareMs, spanMs - lateAfterMs());
         return gapMs == 0 ? 0 : lastMs + gapMs;
     }
 
