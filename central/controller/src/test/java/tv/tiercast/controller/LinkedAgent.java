@@ -1,5 +1,7 @@
 package tv.tiercast.controller;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import tv.tiercast.protocol.site.CatalogNotice;
 import tv.tiercast.protocol.site.CatalogRequest;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.Question;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Identity;
@@ -25,8 +28,13 @@ import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
 
-/** An agent's links to the controllers. It says nothing by itself, and sends everything to all of them. */
+/** An agent's links to the controllers. It only asks for signs of life by itself, and sends everything to all of them. */
 class LinkedAgent implements LinkHandler {
+    static final byte[] QUESTION = AgentFrame.newBuilder()
+            .setQuestion(Question.getDefaultInstance())
+            .build()
+            .toByteArray();
+
     final Machine machine;
     final int site;
     final Loop loop;
@@ -63,6 +71,7 @@ class LinkedAgent implements LinkHandler {
         for (int id = 0; id < 4; id++) {
             new Redialer(platform.network(), TestCluster.member(id).siteAddress(), loop, 1000, this);
         }
+        loop.every(SiteProtocol.ASK_MS, MILLISECONDS, () -> sendBytes(QUESTION));
     }
 
     static Machine machineIn(World world, SiteSet certified) {

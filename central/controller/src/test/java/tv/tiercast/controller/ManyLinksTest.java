@@ -47,7 +47,7 @@ class ManyLinksTest {
         Platform platform = machine.boot();
         Loop loop = platform.newLoop("lane");
         for (int i = 0; i < 100; i++) {
-            new Redialer(platform.network(), TestCluster.member(0).siteAddress(), loop, 1000, counter);
+            new Redialer(platform.network(), TestCluster.member(0).siteAddress(), loop, 60_000, counter);
         }
         cluster.run(3_000);
         return served.size();

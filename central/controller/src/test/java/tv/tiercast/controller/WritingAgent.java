@@ -98,6 +98,10 @@ final class WritingAgent implements LinkHandler {
                     1000,
                     platform.network().paced(this));
         }
+        loop.every(
+                SiteProtocol.ASK_MS,
+                MILLISECONDS,
+                () -> links.values().forEach(link -> link.send(LinkedAgent.QUESTION)));
         loop.every(250, MILLISECONDS, this::beat);
         cluster.await("a leader", () -> links.size() >= 2 && presence.hasLeader() && links.containsKey(leader()));
         cluster.run(100);

@@ -1,7 +1,6 @@
 package tv.tiercast.cli.rehearsal;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
@@ -42,7 +41,6 @@ final class ShadowController implements LinkHandler {
     static final NetworkConfig CATALOG = BuiltIn.network(100);
 
     private static final Document CONTENTS = CatalogContents.documentOf(CATALOG);
-    private static final long PRESENCE_MS = 50;
 
     /** Further than a site may run ahead of its controllers. */
     private static final int VERSIONS_AHEAD = 1_024;
@@ -63,7 +61,6 @@ final class ShadowController implements LinkHandler {
         this.master = master;
         this.loop = loop;
         this.wallMs = wallMs;
-        loop.every(PRESENCE_MS, MILLISECONDS, this::announce);
     }
 
     Ledger ledger() {
@@ -147,6 +144,9 @@ final class ShadowController implements LinkHandler {
         try {
             AgentFrame frame = AgentFrame.parseFrom(bytes);
             agentMs = frame.getNowMs();
+            if (frame.hasQuestion()) {
+                announce();
+            }
             if (frame.hasWantCatalog()) {
                 send(CatalogContents.answerWith(CONTENTS, Document.EMPTY));
             }

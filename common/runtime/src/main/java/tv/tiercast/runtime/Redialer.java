@@ -1,8 +1,8 @@
 package tv.tiercast.runtime;
 
-import java.util.function.LongSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +41,13 @@ public final class Redialer {
     }
 
     /** For a peer that has thousands of callers, which must back off further. */
-    public Redialer(Network network, Address address, Loop loop, long silenceMs, LongSupplier longestRetryMs, LinkHandler handler) {
+    public Redialer(
+            Network network,
+            Address address,
+            Loop loop,
+            long silenceMs,
+            LongSupplier longestRetryMs,
+            LinkHandler handler) {
         this.longestRetryMs = longestRetryMs;
         this.network = network;
         this.address = address;

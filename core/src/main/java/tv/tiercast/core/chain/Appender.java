@@ -1,11 +1,11 @@
 package tv.tiercast.core.chain;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.common.primitives.Ints;
-import tv.tiercast.core.chain.SiteWorld.Carriage;
+import com.google.protobuf.CodedOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import tv.tiercast.core.chain.SiteWorld.Carriage;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.LateInstall;
 import tv.tiercast.protocol.chain.SiteAppend;
@@ -214,9 +214,8 @@ final class Appender {
         }
         SiteAppend.Builder append = report();
         int bytes = bytesOf(unstored);
-        boolean posted = !needsLink
-                && bytes < POSTED_BYTES
-                && bytes + append.build().getSerializedSize() <= POSTED_BYTES;
+        boolean posted =
+                !needsLink && bytes < POSTED_BYTES && bytes + append.build().getSerializedSize() <= POSTED_BYTES;
         int skipped = posted || repeat ? 0 : countLinked();
         linkedVersion = posted ? 0 : lastVersion;
         if (skipped == 0 || repeatMs == NEVER) {

@@ -1,6 +1,5 @@
 package tv.tiercast.agent;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -159,8 +158,6 @@ final class ScriptedControllers {
                     .listen(address, () -> loop, platform.network().paced(new Replica(addresses.size())))
                     .address());
         }
-
-        loop.every(100, MILLISECONDS, this::announce);
     }
 
     /** In each of its channels a television's goal is {@link #JOIN_KBPS}. */
@@ -526,6 +523,9 @@ final class ScriptedControllers {
                 if (!mute.contains(id)) {
                     AgentFrame read = AgentFrame.parseFrom(frame);
                     agentMs.put(link, read.getNowMs() - loop.nowMs());
+                    if (read.hasQuestion()) {
+                        send(link, ControllerFrame.newBuilder());
+                    }
                     if (read.hasWantCatalog()) {
                         answer(link, read.getWantCatalog());
                     }

@@ -171,14 +171,14 @@ public final class SimNetwork {
         SimRoute route = route(from.machine(), to.machine());
         byte[] data = passDatagram(from.machine(), to.machine(), sent);
         DatagramFaults faults = SealedChannel.isOne(sent, sent.length) && !sealedFaults.equals(DatagramFaults.NONE)
- ? sealedFaults : datagramFaults;
+                ? sealedFaults
+                : datagramFaults;
         if (data == null || route.isBlocked() || happens(faults.lost())) {
             return;
         }
         for (int copies = happens(faults.repeated()) ? 2 : 1; copies > 0; copies--) {
-            long lateNanos = happens(faults.late())
-                    ? random.nextLong(faults.latest().toNanos() + 1)
-                    : 0;
+            long lateNanos =
+                    happens(faults.late()) ? random.nextLong(faults.latest().toNanos() + 1) : 0;
             timeline.at(timeline.nowNanos() + route.drawDelayNanos() + lateNanos, () -> {
                 SimPort port = addresses.port(to.socketAddress());
                 if (port != null) {

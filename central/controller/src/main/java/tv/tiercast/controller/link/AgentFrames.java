@@ -1,7 +1,5 @@
 package tv.tiercast.controller.link;
 
-import tv.tiercast.protocol.site.Question;
-import tv.tiercast.runtime.Link;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -20,9 +18,11 @@ import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.Question;
 import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.Loop;
 

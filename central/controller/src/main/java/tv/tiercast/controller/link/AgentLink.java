@@ -1,13 +1,12 @@
 package tv.tiercast.controller.link;
 
-import java.util.Map;
-import java.util.List;
-import java.util.Collection;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import tv.tiercast.protocol.site.Echo;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,8 +17,8 @@ import tv.tiercast.core.chain.Steps;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.Echo;
 import tv.tiercast.protocol.site.FromSite;
-import tv.tiercast.protocol.site.ProbeKey;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
@@ -81,7 +80,9 @@ public final class AgentLink {
     void onHeard(long agentMs, boolean byDatagram, long nowMs) {
         Heard last = heard;
         long linksMs = byDatagram ? last.linksAgentMs : Math.max(last.linksAgentMs, agentMs);
-        heard = agentMs >= last.agentMs ? new Heard(agentMs, linksMs, nowMs) : new Heard(last.agentMs, linksMs, last.atMs);
+        heard = agentMs >= last.agentMs
+                ? new Heard(agentMs, linksMs, nowMs)
+                : new Heard(last.agentMs, linksMs, last.atMs);
         linkHeardMs = byDatagram ? linkHeardMs : nowMs;
     }
 

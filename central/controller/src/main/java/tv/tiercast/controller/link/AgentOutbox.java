@@ -1,12 +1,12 @@
 package tv.tiercast.controller.link;
 
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.site.ShardPresence;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.wire.EncodedFrame;
+import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.SealedChannel;
 

@@ -1,11 +1,11 @@
 package tv.tiercast.controller.link;
 
-import tv.tiercast.protocol.site.Echo;
-import tv.tiercast.controller.node.NodeContext;
 import java.util.List;
 import tv.tiercast.controller.node.ClusterView;
+import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.Echo;
 import tv.tiercast.protocol.site.Presence;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.replication.Directory;
@@ -28,7 +28,11 @@ final class Announcements {
                 presence.addShards(shard.presence());
             }
         }
-        return ControllerFrame.newBuilder().setPresence(presence).setEcho(echo).build().toByteArray();
+        return ControllerFrame.newBuilder()
+                .setPresence(presence)
+                .setEcho(echo)
+                .build()
+                .toByteArray();
     }
 
     static byte[] revocations(List<String> all) {

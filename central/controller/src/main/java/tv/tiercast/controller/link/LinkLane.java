@@ -3,7 +3,6 @@ package tv.tiercast.controller.link;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static tv.tiercast.runtime.Link.Precedence.AHEAD;
 
-import com.google.common.primitives.Bytes;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.protocol.SiteProtocol;
-import tv.tiercast.protocol.site.ControllerFrame;
-import tv.tiercast.protocol.site.Echo;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkGuard;

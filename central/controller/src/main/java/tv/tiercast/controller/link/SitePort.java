@@ -1,6 +1,5 @@
 package tv.tiercast.controller.link;
 
-import tv.tiercast.protocol.SiteProtocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.node.RefusedAgents;
 import tv.tiercast.controller.restore.LostSettings;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
@@ -53,14 +53,7 @@ public final class SitePort implements LinkHandler {
         this.channels = new ChannelPort(platform, datagrams, reader.apply(datagrams), node.counters());
         for (Loop loop : loops) {
             lanes.add(new LinkLane(
-                    loop,
-                    node,
-                    network.guard(),
-                    reader.apply(loop),
-                    quota,
-                    channels,
-                    shards,
-                    directoryChecked));
+                    loop, node, network.guard(), reader.apply(loop), quota, channels, shards, directoryChecked));
         }
     }
 

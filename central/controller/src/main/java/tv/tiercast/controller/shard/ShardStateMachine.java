@@ -1,6 +1,5 @@
 package tv.tiercast.controller.shard;
 
-import tv.tiercast.controller.link.AgentOutbox;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.format.Formats;
 import tv.tiercast.controller.format.ImagePieces;
 import tv.tiercast.controller.link.AgentLink;
+import tv.tiercast.controller.link.AgentOutbox;
 import tv.tiercast.controller.link.HostedShard;
 import tv.tiercast.controller.link.ShardInbox;
 import tv.tiercast.controller.node.Counter;

@@ -1,9 +1,9 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.controller.link.AgentLink;
-import tv.tiercast.protocol.SiteProtocol;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.link.AgentLink;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteSummary;
 
@@ -59,7 +59,9 @@ final class OwnerContact {
     /** How long ago this replica itself has heard the owner's link; {@link Long#MAX_VALUE} if it never has. */
     long directSilenceMs() {
         AgentLink link = way == null ? null : way.link();
-        return link == null ? Long.MAX_VALUE : Math.max(0, host.nowMs() - Math.min(link.heardMs(), ownWordMs + LINK_VOUCHES_MS));
+        return link == null
+                ? Long.MAX_VALUE
+                : Math.max(0, host.nowMs() - Math.min(link.heardMs(), ownWordMs + LINK_VOUCHES_MS));
     }
 
     boolean isLinked() {

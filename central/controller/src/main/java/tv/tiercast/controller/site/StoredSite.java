@@ -1,6 +1,5 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.controller.wire.HeardOwners;
 import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.List;
@@ -21,6 +20,7 @@ import tv.tiercast.controller.story.LoadSeries;
 import tv.tiercast.controller.story.SiteReports;
 import tv.tiercast.controller.story.ViewerHistory;
 import tv.tiercast.controller.wire.Declare;
+import tv.tiercast.controller.wire.HeardOwners;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.SiteFacts;

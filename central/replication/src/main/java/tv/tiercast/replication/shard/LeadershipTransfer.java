@@ -144,7 +144,8 @@ final class LeadershipTransfer {
 
     /** Among controllers that started together, none is better than the heir. */
     private boolean isWarm(FollowerProgress candidate, long forMs) {
-        return (candidate.loadedMs() >= forMs && !candidate.lacksClients() && (!candidate.isCold() || shard.isCold())) || shard.loader.isLoading();
+        return (candidate.loadedMs() >= forMs && !candidate.lacksClients() && (!candidate.isCold() || shard.isCold()))
+                || shard.loader.isLoading();
     }
 
     /** A node with a slow disk or link is better left a follower, where the other one hides it. */

@@ -44,7 +44,12 @@ final class HandshakeQueue {
     HandshakeQueue(int cores) {
         int count = Math.max(1, cores / 2);
         threads = new ThreadPoolExecutor(
-                count, count, IDLE_THREAD_S, SECONDS, new PriorityBlockingQueue<>(), new DefaultThreadFactory("handshakes", true));
+                count,
+                count,
+                IDLE_THREAD_S,
+                SECONDS,
+                new PriorityBlockingQueue<>(),
+                new DefaultThreadFactory("handshakes", true));
         threads.allowCoreThreadTimeOut(true);
     }
 

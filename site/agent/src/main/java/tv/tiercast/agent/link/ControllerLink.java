@@ -1,10 +1,5 @@
 package tv.tiercast.agent.link;
 
-import java.util.Map;
-import java.util.TreeMap;
-import tv.tiercast.protocol.site.Question;
-import tv.tiercast.protocol.site.Presence;
-import tv.tiercast.protocol.site.ToSite;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -15,7 +10,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.SiteProtocol;
@@ -24,8 +21,11 @@ import tv.tiercast.protocol.site.CatalogNotice;
 import tv.tiercast.protocol.site.CatalogRequest;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.Presence;
+import tv.tiercast.protocol.site.Question;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.ShardPresence;
+import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
@@ -216,7 +216,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return link() != null
                 && sentMs >= openedMs
                 && (progress.isOvertaken() || (!backlog.isEmpty() && backlog.element() <= sentMs))
-                && progress.lagMs(clock.nowMs()) <= Math.min(SiteProtocol.CUT_OFF_MS, STALL_MS + 2 * Math.max(0, heardMs() - sentMs));
+                && progress.lagMs(clock.nowMs())
+                        <= Math.min(SiteProtocol.CUT_OFF_MS, STALL_MS + 2 * Math.max(0, heardMs() - sentMs));
     }
 
     /** The frame that is being read was sent no earlier than this. */
@@ -249,7 +250,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
 
     void ask(boolean onLink, long nowMs) {
         if (isReachable()) {
-            revisions.forEach((site, revision) -> post(FromSite.newBuilder().setSite(site).setHadRevision(revision).build()));
+            revisions.forEach((site, revision) -> post(
+                    FromSite.newBuilder().setSite(site).setHadRevision(revision).build()));
             revisions.clear();
             flushPosts();
             post(AgentFrame.newBuilder().setQuestion(Question.newBuilder().setShards(controllers.shardBits())), onLink);

@@ -1,10 +1,5 @@
 package tv.tiercast.agent.link;
 
-import java.util.stream.IntStream;
-import tv.tiercast.runtime.SiteSet;
-import tv.tiercast.runtime.Redialer;
-import tv.tiercast.protocol.SiteProtocol;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +7,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tv.tiercast.protocol.CatalogFetcher;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.CatalogNotice;
 import tv.tiercast.protocol.site.CatalogRequest;
@@ -26,6 +23,8 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
+import tv.tiercast.runtime.Redialer;
+import tv.tiercast.runtime.SiteSet;
 
 /** A lane's links to the controllers. It starts from a few seeds, and follows the cluster's topology to the replicas of its sites' shards. */
 public final class Controllers {
@@ -292,7 +291,9 @@ public final class Controllers {
                     .mapToObj(number -> new ShardRoute(number, new ShardContact(clock, servedMs)))
                     .toList();
             own = sites.stream().mapToObj(this::shardOf).distinct().toList();
-            shardBits = own.stream().mapToLong(shard -> SiteProtocol.bitOf(shard.number)).reduce(0, (a, b) -> a | b);
+            shardBits = own.stream()
+                    .mapToLong(shard -> SiteProtocol.bitOf(shard.number))
+                    .reduce(0, (a, b) -> a | b);
         }
         relink();
         listener.onTopology(next);
@@ -301,7 +302,8 @@ public final class Controllers {
     private void relink() {
         Map<Topology.Controller, ControllerLink> wanted = new LinkedHashMap<>();
         for (Topology.Controller controller : topology.getControllersList()) {
-            if (searching || own.stream().anyMatch(shard -> controller.getShardsList().contains(shard.number))) {
+            if (searching
+                    || own.stream().anyMatch(shard -> controller.getShardsList().contains(shard.number))) {
                 wanted.put(controller, linkTo(controller));
             }
         }
@@ -332,7 +334,15 @@ public final class Controllers {
 
     private ControllerLink dial(Address address) {
         ControllerLink link = new ControllerLink(address, clock, new DatagramPath(network, port, clock, loss), this);
-        link.dial(network, new Redialer(network, routes.apply(address), loop, SiteProtocol.DEAD_LINK_MS, () -> LONGEST_REDIAL_MS, network.paced(link)));
+        link.dial(
+                network,
+                new Redialer(
+                        network,
+                        routes.apply(address),
+                        loop,
+                        SiteProtocol.DEAD_LINK_MS,
+                        () -> LONGEST_REDIAL_MS,
+                        network.paced(link)));
         return link;
     }
 

@@ -1,6 +1,5 @@
 package tv.tiercast.agent.link;
 
-import tv.tiercast.runtime.Redialer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -26,6 +25,7 @@ import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
+import tv.tiercast.runtime.Redialer;
 import tv.tiercast.runtime.Release;
 
 /** A lane's link to its forwarder, and what it has learned of the forwarder's clock. */

@@ -1,7 +1,5 @@
 package tv.tiercast.agent.link;
 
-import tv.tiercast.protocol.SiteProtocol;
-
 /**
  * How well one site's agent hears its controllers and its forwarder. An agent takes another's silence for a failure only
  * while its own hearing is steady, since otherwise the fault may be common to both.
@@ -35,7 +33,8 @@ public final class Hearing {
         cutOff = shard.cutOff(nowMs);
         unheard = contact.isUnheard(forwarder.clock.runningSinceMs(nowMs), nowMs);
         heardSinceMs = isCutOff() || lookedMs == 0 ? nowMs : heardSinceMs;
-        surelyCutOff = cutOff && (surelyCutOff || !(forwarder.clock.catchingUp(nowMs) || contact.awaitsFirstAnswer(nowMs)));
+        surelyCutOff =
+                cutOff && (surelyCutOff || !(forwarder.clock.catchingUp(nowMs) || contact.awaitsFirstAnswer(nowMs)));
         connectedSinceMs = cutOff || lookedMs == 0 ? nowMs : connectedSinceMs;
 
         if (lookedMs == 0 || contact.isInDoubt(nowMs)) {

@@ -16,7 +16,8 @@ final class LinkProgress {
     private long provedMs;
     private long unansweredSinceMs = NEVER;
 
-    // The newest frame that the controller has read, the newest that it should, and the first of those since it had read all.
+    // The newest frame that the controller has read, the newest that it should, and the first of those since it had
+    // read all.
     private long readMs;
     private long expectedMs;
     private long expectingSinceMs;

@@ -6,9 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.SiteWorld;
-import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.ShardPresence;
-import tv.tiercast.runtime.DatagramPort;
 
 /** How a lane reaches one shard: its replicas, the way to its leader, and how long that takes. */
 public final class ShardRoute {

@@ -1,7 +1,7 @@
 package tv.tiercast.agent.link;
 
-import tv.tiercast.runtime.Jitter;
 import java.util.function.LongSupplier;
+import tv.tiercast.runtime.Jitter;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SleepWatch;

@@ -27,7 +27,11 @@ public final class SummaryPace {
         SiteSummary summary = message.getSummary();
         FromSite gist = message.toBuilder()
                 .clearNowMs()
-                .setSummary(summary.toBuilder().clearSentBytes().clearSentKbps().clearVitals().clearLocalRefusals())
+                .setSummary(summary.toBuilder()
+                        .clearSentBytes()
+                        .clearSentKbps()
+                        .clearVitals()
+                        .clearLocalRefusals())
                 .build();
         boolean news = !gist.equals(last)
                 || summary.getVitalsCount() > 0

@@ -1,10 +1,10 @@
 package tv.tiercast.agent.link;
 
-import tv.tiercast.protocol.SiteProtocol;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import tv.tiercast.protocol.SiteProtocol;
 
 /** The time of day as the controllers tell it to a lane. It goes by the middle clock, so one wrong one has no say. */
 final class ToldTime {

@@ -235,7 +235,8 @@ public final class AgentSite implements Standing {
         // The silence of our own stall is no obstacle, but one that was there before the stall stands until it is
         // disproved.
         boolean catchingUp = lane.clock().catchingUp(nowMs);
-        if ((shard().cutOff(nowMs) && (wasCutOff || !(catchingUp || shard().contact().awaitsFirstAnswer(nowMs))))
+        if ((shard().cutOff(nowMs)
+                        && (wasCutOff || !(catchingUp || shard().contact().awaitsFirstAnswer(nowMs))))
                 || shard().contact().isUnheard(lane.clock().runningSinceMs(nowMs), nowMs)) {
             return Reason.CUT_OFF;
         }

@@ -1,10 +1,10 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.agent.link.SummaryPace;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.ShardRoute;
+import tv.tiercast.agent.link.SummaryPace;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.SiteSummary;

@@ -13,12 +13,12 @@ class HearingTest implements ForwarderLink.Listener {
     private final World world = new World(1);
     private final Platform platform = world.machine("agent").boot();
     private final SiteClock clock = new SiteClock(platform, platform.newLoop("lane"));
-    private final ShardRoute shard = new ShardRoute(0, clock.nowMs());
+    private final ShardRoute shard = new ShardRoute(0, new ShardContact(clock, clock.nowMs()));
     private final ForwarderLink forwarder = new ForwarderLink(clock, this);
     private final Hearing hearing = new Hearing();
 
     @Test
-    void aLaneThatHasStalledComplainsOnlyOnceItHasHadTimeToReadItsSockets() {
+    void aLaneThatHasStalledComplainsOnlyOnceItHasHadTimeToGetAnAnswer() {
         lookAfter(10);
         lookAfter(10);
 
@@ -26,7 +26,7 @@ class HearingTest implements ForwarderLink.Listener {
         assertThat(hearing.isCutOff()).isTrue();
         assertThat(hearing.inTouch()).isTrue();
 
-        for (int tick = 0; tick < 15; tick++) {
+        for (int tick = 0; tick < 30; tick++) {
             lookAfter(10);
         }
         assertThat(hearing.inTouch()).isFalse();
@@ -47,7 +47,9 @@ class HearingTest implements ForwarderLink.Listener {
 
     private void lookAfter(long ms) {
         world.runFor(Duration.ofMillis(ms));
-        hearing.look(shard, forwarder, clock.tick());
+        long nowMs = clock.tick();
+        shard.ask(nowMs);
+        hearing.look(shard, forwarder, nowMs);
     }
 
     @Override

@@ -1,9 +1,9 @@
 package tv.tiercast.lab.simulation;
 
-import tv.tiercast.simulator.SimNetwork.DatagramFaults;
 import java.util.List;
 import java.util.stream.IntStream;
 import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.simulator.SimNetwork.DatagramFaults;
 
 /**
  * All that a seed decides before the run begins.
@@ -12,7 +12,8 @@ import tv.tiercast.runtime.SiteSet;
  * @param twists what happens that a scenario cannot say
  * @param posts what befalls the datagrams between agents and controllers, all through the run
  */
-public record Plot(long seed, String scenario, int shards, LadderShape ladders, List<Twist> twists, DatagramFaults posts) {
+public record Plot(
+        long seed, String scenario, int shards, LadderShape ladders, List<Twist> twists, DatagramFaults posts) {
     /** Each host is a forwarder and its agents. */
     static final int HOSTS = 2;
 

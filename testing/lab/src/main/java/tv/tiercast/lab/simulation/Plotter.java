@@ -1,6 +1,5 @@
 package tv.tiercast.lab.simulation;
 
-import tv.tiercast.simulator.SimNetwork.DatagramFaults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -9,6 +8,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import tv.tiercast.simulator.SimNetwork.DatagramFaults;
 
 /**
  * Draws a plot from a seed: a few small sites with tight budgets, and faults. Each seed uses only

@@ -1,24 +1,24 @@
 package tv.tiercast.lab.synthetic;
 
-import java.util.OptionalLong;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import tv.tiercast.agent.link.Controllers;
-import tv.tiercast.agent.link.ControllerLink;
-import tv.tiercast.agent.link.ShardRoute;
-import tv.tiercast.agent.link.SiteClock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.agent.link.Controllers;
+import tv.tiercast.agent.link.ShardRoute;
+import tv.tiercast.agent.link.SiteClock;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -242,7 +242,8 @@ final class SyntheticLane {
     }
 
     private Controllers newAgent(boolean owns) {
-        Controllers agent = new Controllers(platform.network(), loop, loop, clock, members, address -> address, new Hearer(owns));
+        Controllers agent =
+                new Controllers(platform.network(), loop, loop, clock, members, address -> address, new Hearer(owns));
         agents.add(agent);
         return agent;
     }

@@ -1,17 +1,16 @@
 package tv.tiercast.lab.synthetic;
 
-import tv.tiercast.agent.site.ChainCourier;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Objects;
-import tv.tiercast.agent.link.Controllers;
-import tv.tiercast.agent.link.ControllerLink;
-import tv.tiercast.agent.link.ShardRoute;
-import tv.tiercast.agent.link.SummaryPace;
 import com.google.common.collect.Lists;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.agent.link.Controllers;
+import tv.tiercast.agent.link.SummaryPace;
+import tv.tiercast.agent.site.ChainCourier;
 import tv.tiercast.core.chain.SiteSteward;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.fit.Shortage;
@@ -121,7 +120,8 @@ final class SyntheticSite implements SyntheticWorld {
     private void greet() {
         for (Controllers agent : lane.agents()) {
             for (ControllerLink replica : agent.shardOf(id).replicas()) {
-                if (replica.hasRoom() && !Objects.equals(greeted.put(replica, replica.connection()), replica.connection())) {
+                if (replica.hasRoom()
+                        && !Objects.equals(greeted.put(replica, replica.connection()), replica.connection())) {
                     FromSite.Builder hello = withKept(header()).setHello(SiteHello.getDefaultInstance());
                     replica.send((agent.equals(lane.agents().get(0)) ? hello : hello.clearClockId()).build());
                 }
@@ -176,7 +176,7 @@ final class SyntheticSite implements SyntheticWorld {
         if (message.getWantLinkStates() != 0) {
             steward.reportDelivery();
             from.send(header().setLinkStates(audience.linkStates().setId(message.getWantLinkStates()))
-                            .build());
+                    .build());
         }
         advance();
         if (steward.knownRevision() > revision) {
@@ -230,10 +230,9 @@ final class SyntheticSite implements SyntheticWorld {
     @Override
     public void send(SiteClaim claim) {
         courier.sendClaim(withKept(header())
-                        .setClockId(claim.getOwner().getClockId())
-                        .setClaim(claim)
-                        .setAttach(Attach.newBuilder()
-                                .setViewerAddress(claim.getOwner().getViewerAddress())));
+                .setClockId(claim.getOwner().getClockId())
+                .setClaim(claim)
+                .setAttach(Attach.newBuilder().setViewerAddress(claim.getOwner().getViewerAddress())));
     }
 
     @Override

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.lab.summary.Summary;
-import tv.tiercast.protocol.datagram.Probes;
 import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.runtime.SealedChannel;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
 
@@ -91,8 +91,9 @@ class LeaseTest {
                             ? parse(frame).toBuilder().clearEcho().build().toByteArray()
                             : frame);
             world.network()
-                    .tapDatagrams((from, to, bytes) ->
-                            isController(from) ? firstEchoes.computeIfAbsent(Probes.keyId(bytes), id -> bytes) : bytes);
+                    .tapDatagrams((from, to, bytes) -> isController(from)
+                            ? firstEchoes.computeIfAbsent(SealedChannel.idOf(bytes), id -> bytes)
+                            : bytes);
         });
 
         assertThat(firstEchoes).isNotEmpty();

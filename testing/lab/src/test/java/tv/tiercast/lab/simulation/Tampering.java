@@ -13,7 +13,6 @@ import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.datagram.Datagrams;
-import tv.tiercast.protocol.datagram.Probes;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.ledger.Priority;
@@ -21,6 +20,7 @@ import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.runtime.SealedChannel;
 import tv.tiercast.simulator.SimNetwork;
 
 /** Gives a simulated node a bug by rewriting what it sends. */
@@ -79,7 +79,7 @@ record Tampering(Simulation simulation, Population population, List<SimNetwork.T
     private void datagrams(
             UnaryOperator<Priority> shown, Consumer<FromViewer.Builder> toAgent, Consumer<ToViewer.Builder> toViewer) {
         simulation.world().network().tapDatagrams((from, to, bytes) -> {
-            if (bytes[0] == Probes.PROBE || bytes[0] == Probes.ECHO) {
+            if (SealedChannel.isOne(bytes, bytes.length)) {
                 return bytes;
             }
             int site = Datagrams.site(bytes);
