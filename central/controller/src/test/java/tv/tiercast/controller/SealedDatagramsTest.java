@@ -2,7 +2,6 @@ package tv.tiercast.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -145,11 +144,32 @@ class SealedDatagramsTest {
     }
 
     @Test
+    void onlySoManyKeysOfOneCertificateOutliveTheirLinks() {
+        int outlived = 0;
+        List<Handshake> hoarded = new ArrayList<>();
+        for (int i = 0; i < 80; i++) {
+            Handshake each = new Handshake();
+            assertThat(isAnswered(each, home)).isTrue();
+            each.link.abort();
+            cluster.run(150);
+            hoarded.add(each);
+        }
+        cluster.run(300);
+        for (Handshake each : hoarded) {
+            outlived += isAnswered(each, home) ? 1 : 0;
+        }
+
+        assertThat(outlived).isEqualTo(64 + 8);
+    }
+
+    @Test
     void aControllerThatHasSleptIssuesNewKeys() {
         assertThat(isAnswered(first, home)).isTrue();
         byte[] underOldKeys = first.seal(home.cookie, append(0));
 
-        cluster.controllers.get(0).stepWallClock(Duration.ofSeconds(5));
+        cluster.controllers.get(0).sleep();
+        cluster.run(300);
+        cluster.controllers.get(0).wake();
         home.send(underOldKeys);
 
         assertThat(home.messages).hasSize(1);
@@ -241,8 +261,10 @@ class SealedDatagramsTest {
         private void take(byte[] data, int length) {
             bytes += length;
             SealedChannel.Opened opened = inUse.open(data, length);
-            cookie = opened.cookie() != 0 ? opened.cookie() : cookie;
+            if (opened != null) {
+ cookie = opened.cookie() != 0 ? opened.cookie() : cookie;
             messages.addAll(answersIn(LinkedAgent.parse(opened.frame())));
+}
         }
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.link;
 
+import tv.tiercast.controller.node.NodeContext;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -49,6 +50,7 @@ final class ChannelPort {
         final SealedChannel channel;
         final Allowance unpaid = new Allowance(UNPAID_PER_SECOND, UNPAID_BURST_MS);
         long heardMs;
+        boolean countedAsUnlinked;
 
         Keyed(AgentLink agent, SealedChannel channel, long nowMs) {
             this.agent = agent;
@@ -61,19 +63,20 @@ final class ChannelPort {
     private final Network network;
     private final Loop loop;
     private final AgentFrames frames;
-    private final Counters counters;
+    private final NodeContext node;
+    private final LinkQuota unlinked = new LinkQuota();
     private final SleepWatch sleepWatch;
     private final HashFunction cookies;
     private final long startMs;
     private final Long2ObjectMap<Keyed> keyed = new Long2ObjectLinkedOpenHashMap<>();
     private volatile @Nullable DatagramPort port;
 
-    ChannelPort(Platform platform, Loop loop, AgentFrames frames, Counters counters) {
+    ChannelPort(Platform platform, Loop loop, AgentFrames frames, NodeContext node) {
         this.platform = platform;
         this.network = platform.network();
         this.loop = loop;
         this.frames = frames;
-        this.counters = counters;
+        this.node = node;
         this.sleepWatch = new SleepWatch(platform, loop);
         this.cookies = Hashing.sipHash24(platform.randomLong(), platform.randomLong());
         this.startMs = loop.nowMs();
@@ -110,25 +113,25 @@ final class ChannelPort {
     private void withdraw(Keyed ended) {
         keyed.remove(ended.channel.id());
         ended.agent.channel.way = null;
+        if (ended.countedAsUnlinked) {
+            unlinked.onClosed(ended.agent.peer());
+        }
     }
 
     private void onDatagram(InetSocketAddress from, byte[] data, int length) {
-        if (!SealedChannel.isOne(data, length)) {
-            return;
-        }
         if (sleepWatch.hasJustWoken()) {
             sweep(true);
         }
-        Keyed sender = keyed.get(SealedChannel.idOf(data));
+        Keyed sender = SealedChannel.isOne(data, length) ? keyed.get(SealedChannel.idOf(data)) : null;
         SealedChannel.Opened opened =
                 sender == null || !mayGoOn(sender.agent) ? null : sender.channel.open(data, length);
         if (sender == null || opened == null) {
-            counters.count(Counter.DATAGRAMS_REFUSED);
+            node.counters().count(Counter.DATAGRAMS_REFUSED);
             return;
         }
         sender.heardMs = loop.nowMs();
         if (!sender.unpaid.draw(1, sender.heardMs - startMs)) {
-            counters.count(Counter.MESSAGES_THROTTLED);
+            node.counters().count(Counter.MESSAGES_THROTTLED);
             return;
         }
         follow(sender, from, opened);
@@ -169,6 +172,11 @@ final class ChannelPort {
         return hash | 1; // 0 stands for none
     }
 
+    private boolean mayOutliveItsLink(Keyed each, long nowMs) {
+        each.countedAsUnlinked = each.countedAsUnlinked || unlinked.admit(each.agent.peer(), node.fleet());
+        return each.countedAsUnlinked && nowMs - each.heardMs <= SILENCE_MS && mayGoOn(each.agent);
+    }
+
     /** An agent names its last keys on its next link. */
     private void endFormer(AgentLink agent) {
         Keyed former = agent.channel.formerId == 0 ? null : keyed.get(agent.channel.formerId);
@@ -187,7 +195,7 @@ final class ChannelPort {
             if (slept
                     || agent.channel.wantsKeys
                     || !agent.isOpen()
-                    || (!agent.isLinked() && (nowMs - each.heardMs > SILENCE_MS || !mayGoOn(agent)))) {
+                    || (!agent.isLinked() && !mayOutliveItsLink(each, nowMs))) {
                 ended.add(each);
             }
         }

@@ -50,7 +50,7 @@ public final class SitePort implements LinkHandler {
         Function<Loop, AgentFrames> reader =
                 loop -> new AgentFrames(loop, node, network.guard(), traffic, lostSettings, refused, catalogs, shards);
         Loop datagrams = platform.newLoop("datagrams");
-        this.channels = new ChannelPort(platform, datagrams, reader.apply(datagrams), node.counters());
+        this.channels = new ChannelPort(platform, datagrams, reader.apply(datagrams), node);
         for (Loop loop : loops) {
             lanes.add(new LinkLane(
                     loop, node, network.guard(), reader.apply(loop), quota, channels, shards, directoryChecked));
