@@ -298,7 +298,7 @@ public final class Controllers {
             return;
         }
         topology = next;
-        if (shards.size() != next.getShardCount()) {
+        if (own.isEmpty() || shards.size() != next.getShardCount()) {
             long servedMs = (own.isEmpty() ? shards : own).get(0).contact().servedMs();
             shards = IntStream.range(0, next.getShardCount())
                     .mapToObj(number -> new ShardRoute(number, new ShardContact(clock, servedMs)))
