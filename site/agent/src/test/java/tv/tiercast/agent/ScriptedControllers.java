@@ -145,6 +145,7 @@ final class ScriptedControllers {
     long ownerHeardMs;
     private final Map<Link, Long> agentMs = new HashMap<>();
     private final Map<ByteString, Document> catalogs = new HashMap<>();
+    private Link ownersLink;
     private long firstBidMs;
     private long bidMs;
     long siteMinusOwnMs;
@@ -366,6 +367,7 @@ final class ScriptedControllers {
 
     private void onOwner(Link link, FromSite message) {
         ownerHeardMs = loop.nowMs();
+        ownersLink = replicaOf.get(link) == leader ? link : ownersLink;
         siteMinusOwnMs = message.getNowMs() - loop.nowMs();
         keysVersionHeard = message.getKeysVersion();
         if (message.hasHello()) {
@@ -382,6 +384,7 @@ final class ScriptedControllers {
             boolean behind = summary.getKnownRevision() < keeper.declared().revision()
                     || summary.getEntryVersion() < network.getVersion();
             send(link, (behind ? standing() : ToSite.newBuilder()).setWantLinkStates(++questions));
+            surveyUntilNextSummary(link, questions, 3);
         }
         // An answer can come long after newer ones, on a connection that a partition had stalled.
         if (message.getLinkStates().getId() > answeredQuestion) {
@@ -396,6 +399,16 @@ final class ScriptedControllers {
                             .addAllLink(states.getLinkList())
                             .build());
         }
+    }
+
+    /** An owner surveys in each period, though it sends a summary only in every fourth. */
+    private void surveyUntilNextSummary(Link link, long last, int periods) {
+        loop.schedule(SiteProtocol.SUMMARY_MS + 1, TimeUnit.MILLISECONDS, () -> {
+            if (questions == last && periods > 0) {
+                send(link, ToSite.newBuilder().setWantLinkStates(++questions));
+                surveyUntilNextSummary(link, questions, periods - 1);
+            }
+        });
     }
 
     private ToSite.Builder standing() {
@@ -498,6 +511,7 @@ final class ScriptedControllers {
                                 .setServed(served)));
         if (echoes) {
             frame.getEchoBuilder()
+                    .setControllerMs(loop.nowMs())
                     .setHeldMs(echoHeldMs)
                     .setAgentMs(echoedMs == 0 ? Math.max(0, timeOfAgentAt(link) - echoLagMs) : echoedMs);
         }
@@ -524,6 +538,7 @@ final class ScriptedControllers {
                     AgentFrame read = AgentFrame.parseFrom(frame);
                     agentMs.put(link, read.getNowMs() - loop.nowMs());
                     if (read.hasQuestion()) {
+                        ownerHeardMs = link.equals(ownersLink) ? loop.nowMs() : ownerHeardMs;
                         send(link, ControllerFrame.newBuilder());
                     }
                     if (read.hasWantCatalog()) {

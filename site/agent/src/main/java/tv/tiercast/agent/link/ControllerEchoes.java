@@ -62,7 +62,7 @@ final class ControllerEchoes {
 
     /** Any frame has come. */
     void onHeard(long nowMs) {
-        stallEndedMs = isSilentAt(nowMs) ? nowMs : stallEndedMs;
+        stallEndedMs = isSilentBetween(0, nowMs) ? nowMs : stallEndedMs;
         heardMs = nowMs;
         unansweredSinceMs = NEVER;
         backOffMs = 0;
@@ -101,9 +101,14 @@ final class ControllerEchoes {
         return unansweredSinceMs;
     }
 
-    /** Whether an answer should have come well before this time, and nothing has. */
-    boolean isSilentAt(long atMs) {
-        return atMs - unansweredSinceMs > roundTrips.usualMs() + STALL_MS;
+    /** Whether an answer should have come in this time, and nothing has. */
+    boolean isSilentBetween(long fromMs, long untilMs) {
+        return untilMs - Math.max(fromMs, unansweredSinceMs) > roundTrips.usualMs() + STALL_MS;
+    }
+
+    /** Whether it owes an answer, and has not been asked since this time. */
+    boolean isOwedSinceBefore(long atMs) {
+        return unansweredSinceMs != NEVER && askedMs < atMs;
     }
 
     long heardMs() {

@@ -43,6 +43,7 @@ public final class ShardContact {
     private long servedMs;
     private long heardMs;
     private long silenceEndedMs;
+    private long lullEndedMs;
 
     // The first questions since a replica last said anything, and since one last said that the shard is served.
     private long unansweredSinceMs = NEVER;
@@ -71,6 +72,9 @@ public final class ShardContact {
      * @param first the way to the leader, if there is one
      */
     long ask(@Nullable ControllerLink first, long nowMs) {
+        if (first != null && first.echoes.isOwedSinceBefore(lullEndedMs)) {
+            first.ask(false, nowMs); // its questions have backed off
+        }
         if (nowMs >= askAtMs) {
             askFirst(first, nowMs);
         }
@@ -97,6 +101,7 @@ public final class ShardContact {
         if (replicas.contains(from)) {
             silenceEndedMs = heardMs != 0 && nowMs - heardMs > SiteProtocol.LEASE_MS ? nowMs : silenceEndedMs;
             heardMs = nowMs;
+            lullEndedMs = isSilent(nowMs) ? nowMs : lullEndedMs;
             unansweredSinceMs = NEVER;
             if (nowMs - from.echoes.provedMs() < SiteProtocol.LEASE_MS) {
                 hurriedSinceMs = NEVER;
@@ -132,6 +137,14 @@ public final class ShardContact {
         return isOverdue(unansweredSinceMs, nowMs);
     }
 
+    /**
+     * Whether this replica is silent by its own fault, as the others' later answers show. One must be the first to speak after
+     * a silence of all, and taking the rest for silent would make every site repeat its work, twice.
+     */
+    boolean isSilentAlone(ControllerLink replica) {
+        return replica.echoes.isSilentBetween(lullEndedMs, leaseRenewedMs());
+    }
+
     /** Whether none has said in time that the shard is served, or we have not asked in time. */
     boolean isInDoubt(long nowMs) {
         return isOverdue(Math.min(unservedSinceMs, askAtMs), nowMs) || (servedMs < resumedMs);
@@ -139,7 +152,7 @@ public final class ShardContact {
 
     /** Whether the lane has come out of a pause, in which nothing was asked, and the first answer may still come in time. */
     public boolean awaitsFirstAnswer(long nowMs) {
-        long askedMs = nowMs - askAtMs > PAUSE_MS ? nowMs : resumedMs;
+        long askedMs = isPaused(nowMs) ? nowMs : resumedMs;
         return servedMs < askedMs && nowMs - askedMs < Math.min(SiteProtocol.LEASE_MS, roundTrips.lateMs() + PAUSE_MS);
     }
 
@@ -183,12 +196,16 @@ public final class ShardContact {
         return provedMs;
     }
 
+    private boolean isPaused(long nowMs) {
+        return askAtMs != 0 && nowMs - askAtMs > PAUSE_MS;
+    }
+
     private boolean isOverdue(long askedMs, long nowMs) {
         return nowMs - askedMs > roundTrips.lateMs() + DOUBT_AFTER_MS;
     }
 
     private void askFirst(@Nullable ControllerLink first, long nowMs) {
-        resumedMs = askAtMs != 0 && nowMs - askAtMs > PAUSE_MS ? nowMs : resumedMs;
+        resumedMs = isPaused(nowMs) ? nowMs : resumedMs;
         if (first != null) {
             roundTrips = first.echoes.roundTrips();
             first.askUnlessWithin(SiteProtocol.ASK_MS / 2, nowMs);

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import tv.tiercast.protocol.SiteProtocol;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +47,15 @@ public final class ShardRoute {
     /** A replica other than the leader, a different one for each attempt; null if none is in reach. */
     public @Nullable ControllerLink relay(int attempt) {
         return relays.isEmpty() ? null : relays.get(Math.floorMod(attempt, relays.size()));
+    }
+
+    /** A way round a leader that has said nothing since this time; null if it has, or there is none. The leader is asked too. */
+    public @Nullable ControllerLink detour(long sinceMs, int attempt, long nowMs) {
+        if (route == null || route.link().echoes.heardMs() > sinceMs) {
+            return null;
+        }
+        route.link().askUnlessWithin(SiteProtocol.ASK_MS, nowMs);
+        return relay(attempt);
     }
 
     /** False for a leader that others know to have been deposed. */
@@ -153,12 +163,10 @@ public final class ShardRoute {
         return true;
     }
 
-    /** Silence is measured against what the others have answered, so that a fault which all share changes no route. */
     private List<ControllerLink> heardReplicas() {
-        long answeredMs = contact.leaseRenewedMs();
         List<ControllerLink> heard = new ArrayList<>(replicas.size());
         for (ControllerLink link : replicas) {
-            if (link.isInReach() && !link.echoes.isSilentAt(answeredMs)) {
+            if (link.isInReach() && !contact.isSilentAlone(link)) {
                 heard.add(link);
             }
         }

@@ -26,6 +26,8 @@ public final class ChainCourier {
     private final Supplier<ShardRoute> shard;
     private ShardRoute.@Nullable Route route;
     private int claims;
+    private int repeats;
+    private long appendedMs;
     private @Nullable Claim lastClaim;
 
     /** The last append on a link that had all the unanswered steps. */
@@ -41,6 +43,7 @@ public final class ChainCourier {
         ShardRoute.Route way = shard.get().route();
         boolean rerouted = way != route;
         route = way;
+        repeats = rerouted ? -1 : repeats; // the first copy on a new route is no repeat there
         return rerouted;
     }
 
@@ -76,13 +79,24 @@ public final class ChainCourier {
         }
         FromSite message = unbuilt.setRelay(way.relay() || repeat).build();
         boolean small = ControllerLink.fitsADatagram(message);
-        if (small && (carriage == Carriage.POSTED || !way.link().hasRoom())) {
+        ControllerLink detour = detourFor(repeat, message.getNowMs());
+        if (small && detour != null) {
+            detour.post(message);
+        } else if (small && (carriage == Carriage.POSTED || !way.link().hasRoom())) {
             way.link().post(message);
         } else if (!(repeat && lastWhole != null && lastWhole.isUnderWay())) {
             ControllerLink link = linkedFor(way);
             lastWhole = carriage == Carriage.FOLLOWING ? lastWhole : new Sending(link, message.getNowMs());
             link.send(link.equals(way.link()) ? message : unbuilt.setRelay(true).build());
         }
+    }
+
+    /** Every other repeat goes round a leader that has been silent since the last, and so adds no traffic. */
+    private @Nullable ControllerLink detourFor(boolean repeat, long nowMs) {
+        repeats = repeat ? repeats + 1 : 0;
+        long lastMs = appendedMs;
+        appendedMs = nowMs;
+        return repeats > 0 && repeats % 2 == 0 ? shard.get().detour(lastMs, repeats / 2 - 1, nowMs) : null;
     }
 
     /** The leader may be in reach of datagrams alone. */
