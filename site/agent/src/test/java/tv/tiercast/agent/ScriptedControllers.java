@@ -384,7 +384,7 @@ final class ScriptedControllers {
             boolean behind = summary.getKnownRevision() < keeper.declared().revision()
                     || summary.getEntryVersion() < network.getVersion();
             send(link, (behind ? standing() : ToSite.newBuilder()).setWantLinkStates(++questions));
-            surveyUntilNextSummary(link, questions, 3);
+            surveyUntilNextSummary(link, questions);
         }
         // An answer can come long after newer ones, on a connection that a partition had stalled.
         if (message.getLinkStates().getId() > answeredQuestion) {
@@ -402,11 +402,11 @@ final class ScriptedControllers {
     }
 
     /** An owner surveys in each period, though it sends a summary only in every fourth. */
-    private void surveyUntilNextSummary(Link link, long last, int periods) {
+    private void surveyUntilNextSummary(Link link, long last) {
         loop.schedule(SiteProtocol.SUMMARY_MS + 1, TimeUnit.MILLISECONDS, () -> {
-            if (questions == last && periods > 0) {
+            if (questions == last) {
                 send(link, ToSite.newBuilder().setWantLinkStates(++questions));
-                surveyUntilNextSummary(link, questions, periods - 1);
+                surveyUntilNextSummary(link, questions);
             }
         });
     }

@@ -111,7 +111,7 @@ public final class Controllers {
     public long ask(long nowMs) {
         long dueMs = Long.MAX_VALUE;
         boolean lost = false;
-        for (ShardRoute shard : own) {
+        for (ShardRoute shard : inUse()) {
             dueMs = Math.min(dueMs, shard.ask(nowMs));
             lost |= nowMs - Math.max(shard.contact().servedMs(), clock.runningSinceMs(nowMs)) > SEARCH_AFTER_MS;
         }
@@ -124,7 +124,7 @@ public final class Controllers {
         if (fetching) {
             fetcher.advanceAll();
         }
-        if (lost != searching) {
+        if (lost != searching && !own.isEmpty()) {
             searching = lost;
             relink();
         }
@@ -220,6 +220,11 @@ public final class Controllers {
         }
     }
 
+    /** Before the first topology, one shard stands for all. */
+    private List<ShardRoute> inUse() {
+        return own.isEmpty() ? shards : own;
+    }
+
     private void onHeardOf(int number, ControllerLink from) {
         if (number >= 0 && number < shards.size()) {
             ShardRoute shard = shards.get(number);
@@ -231,7 +236,7 @@ public final class Controllers {
     }
 
     private void onHeard(ControllerLink from) {
-        (own.isEmpty() ? shards : own).forEach(shard -> shard.heard(from, clock.nowMs()));
+        inUse().forEach(shard -> shard.heard(from, clock.nowMs()));
         review();
     }
 
@@ -299,7 +304,7 @@ public final class Controllers {
         }
         topology = next;
         if (own.isEmpty() || shards.size() != next.getShardCount()) {
-            long servedMs = (own.isEmpty() ? shards : own).get(0).contact().servedMs();
+            long servedMs = inUse().get(0).contact().servedMs();
             shards = IntStream.range(0, next.getShardCount())
                     .mapToObj(number -> new ShardRoute(number, new ShardContact(clock, servedMs)))
                     .toList();

@@ -74,6 +74,7 @@ public final class ShardContact {
     long ask(@Nullable ControllerLink first, long nowMs) {
         if (first != null && first.echoes.isOwedSinceBefore(lullEndedMs)) {
             first.ask(false, nowMs); // its questions have backed off
+            roundAtMs = nowMs + roundTrips.lateMs() + ControllerEchoes.STALL_MS;
         }
         if (nowMs >= askAtMs) {
             askFirst(first, nowMs);
@@ -122,7 +123,7 @@ public final class ShardContact {
 
     /** Whether the replicas have been silent, or without a leader, for too long. */
     boolean isLost(long nowMs) {
-        return nowMs - unansweredSinceMs > SILENT_CUT_OFF_MS + roundTrips.usualMs()
+        return (heardMs != 0 && nowMs - unansweredSinceMs > SILENT_CUT_OFF_MS + roundTrips.usualMs())
                 || nowMs - servedMs > UNSERVED_CUT_OFF_MS;
     }
 
@@ -210,7 +211,7 @@ public final class ShardContact {
             roundTrips = first.echoes.roundTrips();
             first.askUnlessWithin(SiteProtocol.ASK_MS / 2, nowMs);
         }
-        if (heardMs != 0 && (first == null || first.echoes.unansweredSinceMs() != NEVER)) {
+        if (first == null || first.echoes.unansweredSinceMs() != NEVER) {
             unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
         }
         unservedSinceMs = Math.min(unservedSinceMs, nowMs);

@@ -96,7 +96,7 @@ public final class ChainCourier {
         repeats = repeat ? repeats + 1 : 0;
         long lastMs = appendedMs;
         appendedMs = nowMs;
-        return repeats > 0 && repeats % 2 == 0 ? shard.get().detour(lastMs, repeats / 2 - 1, nowMs) : null;
+        return repeats % 2 == 1 ? shard.get().detour(lastMs, repeats / 2, nowMs) : null;
     }
 
     /** The leader may be in reach of datagrams alone. */
