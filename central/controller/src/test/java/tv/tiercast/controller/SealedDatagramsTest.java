@@ -133,12 +133,9 @@ class SealedDatagramsTest {
         first.link.abort();
 
         Handshake next = new Handshake();
-        next.link.send(AgentFrame.newBuilder()
-                .setFormerDatagramKeys(first.channel.id())
-                .build()
-                .toByteArray());
-        cluster.run(1_000);
+        home.send(next.seal(first.channel.id(), append(0)));
 
+        assertThat(home.messages).as("answers, with no new cookie").hasSize(2);
         assertThat(isAnswered(first, home)).isFalse();
         assertThat(isAnswered(next, home)).isTrue();
     }

@@ -12,9 +12,6 @@ final class AgentChannel {
 
     volatile @Nullable Way way;
 
-    /** Of the keys that its last link has brought; 0 if there was none. */
-    volatile long formerId;
-
     volatile boolean wantsKeys;
 
     boolean hasAddress() {

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.link;
 
+import java.util.Collection;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -73,9 +74,6 @@ final class AgentFrames {
             if (byDatagram || parsed.getHearsNoDatagrams()) {
                 agent.hearsNoDatagrams = parsed.getHearsNoDatagrams();
             }
-            if (parsed.getFormerDatagramKeys() != 0) {
-                agent.channel.formerId = parsed.getFormerDatagramKeys();
-            }
             if (parsed.getWantsDatagramKeys()) {
                 agent.channel.wantsKeys = true;
             }
@@ -99,7 +97,7 @@ final class AgentFrames {
                 List<FromSite> admitted = admitted(agent, unread.messages(), nowMs);
                 route(agent, admitted);
                 if (parsed.hasQuestion()) {
-                    answer(agent, parsed.getQuestion(), byDatagram, nowMs);
+                    answer(agent, parsed.getQuestion(), byDatagram);
                 }
                 return !admitted.isEmpty();
             }
@@ -112,18 +110,25 @@ final class AgentFrames {
     }
 
     /** No shard's loop is needed for it, unless the agent lacks a revision. */
-    private void answer(AgentLink agent, Question question, boolean byDatagram, long nowMs) {
+    private void answer(AgentLink agent, Question question, boolean byDatagram) {
         agent.shardBits = question.getShards() == 0 ? LinkLane.ALL_SHARDS : question.getShards();
         byte[] answer = Announcements.presence(node, shards.values(), agent);
         if (!byDatagram || !agent.channel.send(answer)) {
             agent.send(answer, Link.Precedence.AHEAD);
         }
-        for (int site : agent.takeRepeats(nowMs)) {
+        repeatRevisions(agent);
+    }
+
+    /** Returns whether any was due. */
+    boolean repeatRevisions(AgentLink agent) {
+        Collection<Integer> sites = agent.takeRepeats(loop.nowMs());
+        for (int site : sites) {
             HostedShard shard = shards.get(node.fleet().shardOf(site));
             if (shard != null) {
                 shard.repeatRevision(agent, site);
             }
         }
+        return !sites.isEmpty();
     }
 
     /** Parses those that the agent may send. It is told of the others, unless they are only too many. */

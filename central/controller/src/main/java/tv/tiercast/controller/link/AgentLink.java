@@ -123,8 +123,8 @@ public final class AgentLink {
         unconfirmed.remove(site, revision);
     }
 
-    /** The sites whose revisions should be sent again now. Call it while holding this. */
-    Collection<Integer> takeRepeats(long nowMs) {
+    /** The sites whose revisions should be sent again now. */
+    synchronized Collection<Integer> takeRepeats(long nowMs) {
         if (unconfirmed.isEmpty() || nowMs < repeatAtMs) {
             return List.of();
         }

@@ -65,6 +65,7 @@ final class ChannelPort {
     private final AgentFrames frames;
     private final NodeContext node;
     private final LinkQuota unlinked = new LinkQuota();
+    private final LossyAgents lossy;
     private final SleepWatch sleepWatch;
     private final HashFunction cookies;
     private final long startMs;
@@ -77,6 +78,7 @@ final class ChannelPort {
         this.loop = loop;
         this.frames = frames;
         this.node = node;
+        this.lossy = new LossyAgents(loop, agent -> agent.channel.hasAddress() && frames.repeatRevisions(agent));
         this.sleepWatch = new SleepWatch(platform, loop);
         this.cookies = Hashing.sipHash24(platform.randomLong(), platform.randomLong());
         this.startMs = loop.nowMs();
@@ -138,6 +140,9 @@ final class ChannelPort {
         if (frames.onFrame(sender.agent, opened.frame(), true)) {
             sender.unpaid.refund(1);
         }
+        if (sender.agent.hearsNoDatagrams) {
+            lossy.add(sender.agent);
+        }
     }
 
     private boolean mayGoOn(AgentLink agent) {
@@ -155,11 +160,23 @@ final class ChannelPort {
         }
         DatagramPort back = requireNonNull(port).replyPort();
         long cookie = cookieOf(from, sender.channel.id());
-        boolean echoed = opened.cookie() == cookie;
+        boolean echoed = opened.cookie() == cookie || inheritsAddress(sender, opened.cookie(), from);
         if (echoed) {
             sender.agent.channel.way = new AgentChannel.Way(sender.channel, back, from);
         }
         back.sendAtOnce(from, sender.channel.seal(echoed ? 0 : cookie, NO_FRAME));
+    }
+
+    /** An agent's first cookie is the id of its last keys, which end now. Their address needs no new proof. */
+    private boolean inheritsAddress(Keyed sender, long formerId, InetSocketAddress from) {
+        Keyed former = keyed.get(formerId);
+        if (former == null || former == sender || !former.agent.certificate().equals(sender.agent.certificate())) {
+            return false;
+        }
+        AgentChannel.Way way = former.agent.channel.way;
+        withdraw(former);
+        former.agent.closeIfUnlinked();
+        return way != null && way.to().equals(from);
     }
 
     private long cookieOf(InetSocketAddress address, long id) {
@@ -177,21 +194,12 @@ final class ChannelPort {
         return each.countedAsUnlinked && nowMs - each.heardMs <= SILENCE_MS && mayGoOn(each.agent);
     }
 
-    /** An agent names its last keys on its next link. */
-    private void endFormer(AgentLink agent) {
-        Keyed former = agent.channel.formerId == 0 ? null : keyed.get(agent.channel.formerId);
-        if (former != null && former.agent.certificate().equals(agent.certificate())) {
-            former.agent.closeIfUnlinked();
-        }
-    }
-
     /** A machine that has slept may be a copy of itself, whose nonces have been used. */
     private void sweep(boolean slept) {
         long nowMs = loop.nowMs();
         List<Keyed> ended = new ArrayList<>();
         for (Keyed each : keyed.values()) {
             AgentLink agent = each.agent;
-            endFormer(agent);
             if (slept
                     || agent.channel.wantsKeys
                     || !agent.isOpen()

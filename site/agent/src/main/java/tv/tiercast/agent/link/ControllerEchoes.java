@@ -49,6 +49,11 @@ final class ControllerEchoes {
         unansweredSinceMs = NEVER;
     }
 
+    /** Until now, a former process's datagram may have come late, with a time on another clock. */
+    void onNewKeys() {
+        controllerMs = Long.MIN_VALUE;
+    }
+
     /** Whether the last question is this old, and older still the longer the controller has been silent. */
     boolean mayAsk(long gapMs, long nowMs) {
         return nowMs - askedMs >= Math.max(gapMs, backOffMs);

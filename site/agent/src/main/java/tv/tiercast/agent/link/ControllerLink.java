@@ -157,12 +157,12 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             keysDueMs = nowMs + ASK_FOR_KEYS_EVERY_MS;
             frame.setWantsDatagramKeys(true);
         }
-        boolean byLink = link != null && path.isInDoubt();
-        byte[] bytes = frame.setNowMs(nowMs).setHearsNoDatagrams(byLink).build().toByteArray();
+        boolean inDoubt = path.isInDoubt();
+        byte[] bytes = frame.setNowMs(nowMs).setHearsNoDatagrams(inDoubt).build().toByteArray();
         if (!onLink) {
             path.send(bytes);
         }
-        if (link != null && (byLink || onLink)) {
+        if (link != null && (inDoubt || onLink)) {
             link.send(bytes, frame.hasQuestion() ? Precedence.AHEAD : Precedence.IN_TURN);
             if (frame.hasQuestion()) {
                 progress.onAsked(nowMs);
@@ -362,6 +362,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         onRevocations(frame.getRevocationsList());
         if (frame.hasDatagramKeys()) {
             Link link = requireNonNull(link());
+            echoes.onNewKeys();
             path.onKeys(frame.getDatagramKeys(), requireNonNull(link.dialled()), link.peer());
         }
         take(frame, false);
@@ -371,7 +372,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         long nowMs = clock.nowMs();
         echoes.onHeard(nowMs);
         boolean newest = !frame.hasEcho() || echoes.onEcho(frame.getEcho());
-        if (frame.hasEcho() && isLinked() && (newest || !byDatagram)) {
+        if (frame.hasEcho() && isLinked() && (!byDatagram || (newest && !path.isOfFormerLink()))) {
             progress.onEcho(frame.getEcho(), byDatagram, frame.hasPresence(), framesSinceMs(), nowMs);
         }
         if (newest && frame.hasPresence()) {
@@ -412,11 +413,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     void onLink(boolean up) {
         connections++;
         if (up) {
-            path.forget();
+            path.onNewLink();
             keysDueMs = clock.nowMs() + ASK_FOR_KEYS_EVERY_MS;
-            if (path.lastId() != 0) {
-                sendAlone(AgentFrame.newBuilder().setFormerDatagramKeys(path.lastId()));
-            }
         }
         batchBytes = 0;
         backlog = new ArrayDeque<>(0);

@@ -35,7 +35,7 @@ final class DatagramPath {
     private final SiteClock clock;
     private final ControlLoss loss;
     private @Nullable Keys keys;
-    private long lastId;
+    private boolean ofFormerLink;
     private long cookie;
     private long cookieMs;
     private boolean hasPassed;
@@ -51,15 +51,17 @@ final class DatagramPath {
         this.loss = loss;
     }
 
-    /** Asks for a cookie at once, so that the controller can soon answer by datagram. */
+    /** Shows our address at once, so that the controller can answer by datagram. The first cookie names the last keys. */
     void onKeys(DatagramKeys issued, InetSocketAddress to, Identity peer) {
         SealedChannel channel = new SealedChannel(
                 issued.getId(),
                 network.sealer(issued.getToController().toByteArray()),
                 network.sealer(issued.getToAgent().toByteArray()));
+        long formerId = keys == null ? 0 : keys.channel.id();
         forget();
+        cookie = formerId;
         keys = new Keys(channel, to, peer, clock.nowMs());
-        lastId = issued.getId();
+        ofFormerLink = false;
         send(NO_FRAME);
     }
 
@@ -72,9 +74,14 @@ final class DatagramPath {
         unansweredSinceMs = NEVER;
     }
 
-    /** Of the last keys that it has had; 0 if it has had none. */
-    long lastId() {
-        return lastId;
+    /** The keys serve on until the new link has brought its own, which takes long on a congested uplink. */
+    void onNewLink() {
+        ofFormerLink = true;
+    }
+
+    /** Whether what it brings is the word of a link that has closed. */
+    boolean isOfFormerLink() {
+        return ofFormerLink;
     }
 
     /** They end with the controller's certificate. And a machine that has slept may be a copy, whose nonces have been used. */
@@ -88,7 +95,7 @@ final class DatagramPath {
 
     /** Whether what is posted should take the link too. */
     boolean isInDoubt() {
-        return !hasPassed || silentForMs() > DOUBT_MS + 2 * lastWaitMs;
+        return !hasPassed || ofFormerLink || silentForMs() > DOUBT_MS + 2 * lastWaitMs;
     }
 
     void onLinkSpoke() {
