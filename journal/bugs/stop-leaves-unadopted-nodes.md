@@ -16,4 +16,7 @@
 
 **Also mended.** The package did not install beside a group `tiercast` without its user, or a user without its group. Its removal disabled the units, so a machine whose package was put back started nothing at its next boot.
 
+**A stop also returned too soon.** That test then failed once on a full machine, with a `java <defunct>` left. Linux calls a process a zombie as soon as its first thread has ended, and `down` took that for its end.
+A JVM with a heap of 1 GB was in that state for 129 to 160 ms in ten trials, with its other threads still there. `down` now waits for the last thread. The test lists threads that still run, so it sees that state, but not one that only waits to be collected. `LinuxProcessesTest` has the states.
+
 **Tests.** `SupervisorTest.aStopBeforeTheNodesAreAdoptedStopsThemAllTheSame`, `SupervisedNodesIT`, and `stop_without_a_supervisor` in `tools/hosts/walkthrough.py`. The last runs on a stand-in for systemd.

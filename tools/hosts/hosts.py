@@ -80,6 +80,11 @@ class Host:
             raise SystemExit(f"FAILED with {done.returncode} on {self.name}: {script}\n{done.stdout}")
         return done.stdout
 
+    def running_java(self) -> list[str]:
+        """A line for each thread. One that has ended is listed by Linux until process 1 gets round to collecting it."""
+        threads = self.attempt("for pid in $(pgrep java); do ps -L -o state=,pid=,comm= $pid || true; done").stdout
+        return [thread for thread in threads.splitlines() if thread[0] not in "ZX"]
+
     def install(self, package: Path) -> None:
         shutil.copy(package, self.path("/tmp"))
         self.run(f"dpkg --install /tmp/{package.name}; rm /tmp/{package.name}")

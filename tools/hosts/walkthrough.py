@@ -93,7 +93,7 @@ def stop_without_a_supervisor(stopped: Host, failed: Host) -> None:
     failed.run("echo 'misspelt: 1' >>/etc/tiercast/site.yaml; systemctl restart tiercast-site")
     await_that("a wrong file fails the unit", lambda: failed.attempt("systemctl is-active tiercast-site").returncode != 0)
     failed.run("dpkg --remove tiercast; test -d /var/lib/tiercast/keys -a -L /etc/systemd/system/multi-user.target.wants/tiercast-site.service")
-    expect("removing the package stops the nodes", failed.attempt("pgrep --list-full java").stdout, "")
+    expect("removing the package stops the nodes", failed.running_java(), [])
     for accounts in "userdel tiercast; groupadd -f tiercast", "usermod --gid nogroup tiercast; groupdel tiercast":
         stopped.run(f"{accounts}; /var/lib/dpkg/info/tiercast.postinst configure")
         expect(f"the package installs after '{accounts}'", "tiercast" in stopped.run("id --name --groups tiercast").split(), True)

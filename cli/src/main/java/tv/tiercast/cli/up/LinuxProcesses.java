@@ -123,6 +123,14 @@ final class LinuxProcesses implements NodeProcesses {
         return Files.readString(Path.of("/proc/" + process.pid(), file), ISO_8859_1);
     }
 
+    /**
+     * Java takes a process for alive until its new parent has collected it, which some never do. Linux calls it a zombie
+     * as soon as its first thread has ended, but it holds its ports and locks until the last one has.
+     */
+    static boolean hasEnded(String status) {
+        return status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n");
+    }
+
     private final class Node implements Running {
         private final String name;
         private final String fingerprint;
@@ -142,8 +150,7 @@ final class LinuxProcesses implements NodeProcesses {
                 return child.isAlive();
             }
             try {
-                // Java takes a process for alive until its new parent has collected it, which some never do.
-                return process.isAlive() && !read(process, "stat").contains(") Z ");
+                return process.isAlive() && !hasEnded(read(process, "status"));
             } catch (IOException ended) {
                 return false;
             }
