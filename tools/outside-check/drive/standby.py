@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 
 class Standby:
-    def __init__(self, check_in: Callable[[int, int], None], later: Callable[..., object], draw: random.Random) -> None:
+    def __init__(self, check_in: Callable[[int, int, bool], None], later: Callable[..., object], draw: random.Random) -> None:
         self._check_in, self._later, self._draw = check_in, later, draw
         self._nonces: dict[int, int] = {}  # by port, of those that were last named
         self._formers: set[int] = set()
@@ -34,15 +34,16 @@ class Standby:
             self._unanswered = 0
             self._start(port, self._draw.uniform(20, 26))
 
-    def ask(self) -> None:
+    def ask(self, waiting: bool) -> None:
+        """For a retry that has had no reply. `waiting`: a request is open."""
         for port in self._nonces:
-            self._ask(port)
+            self._ask(port, waiting)
 
-    def _ask(self, port: int) -> None:
-        self._check_in(port, self._nonces[port])
+    def _ask(self, port: int, waiting: bool) -> None:
+        self._check_in(port, self._nonces[port], waiting)
         self._unanswered += 1
         for former in self._formers if self._unanswered > 3 else ():
-            self._check_in(former, former)
+            self._check_in(former, former, waiting)
 
     def _start(self, port: int, after_s: float) -> None:
         self._nonces[port] = self._draw.getrandbits(63) + 1
@@ -50,5 +51,5 @@ class Standby:
 
     def _repeat(self, port: int, nonce: int, wait_s: float) -> None:
         if nonce == self._nonces.get(port):
-            self._ask(port)
+            self._ask(port, False)
             self._later(wait_s, self._repeat, port, nonce, min(4, 2 * wait_s))

@@ -127,8 +127,8 @@ class Viewer:
         self.agent_port, self._nonce = port, 0
         self.greet()
 
-    def _check_in(self, port: int, nonce: int) -> None:
-        body = nested(7, nested(1, self._claims) + fixed64(2, nonce) + number(3, self._site_ms(now())))
+    def _check_in(self, port: int, nonce: int, waiting: bool) -> None:
+        body = nested(7, nested(1, self._claims) + fixed64(2, nonce) + number(3, self._site_ms(now())) + number(4, waiting))
         if not self.asleep:
             self._send_to(port, wire.seal(self.site, self.id, fixed64(1, self.clock) + body, self._secret))
 
@@ -157,7 +157,7 @@ class Viewer:
             body = nested(3, nested(1, self._claims) + fixed64(2, nonce))
             self._send(wire.seal(self.site, self.id, body, self._secret))
             if now() - self._greeted > 0.1:
-                self._standby.ask()
+                self._standby.ask(bool(self.open))
             self._later(
                 wait_s * self._random.uniform(1, 1.5), self._repeat_hello, nonce, _longer(wait_s, self._greeted)
             )
@@ -166,7 +166,7 @@ class Viewer:
         if key in self.open:
             self._later(wait_s, self._retry, key, _longer(wait_s, since), since)
             if wait_s > 0.2:  # it has waited 0.21 s
-                self._standby.ask()
+                self._standby.ask(bool(self.open))
             return self._say(self.open[key])
         return None
 
