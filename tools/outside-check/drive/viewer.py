@@ -137,7 +137,7 @@ class Viewer:
             self._send_to(self.agent_port, datagram)
 
     def _welcomed(self, welcome, arrived):
-        if welcome[2] != self.clock:
+        if is_new := welcome[2] != self.clock:
             self._last_id = 0
             for made_us, key, body in self._settled[-3:]:  # again, just when their times look right on the new clock
                 if (wait_s := made_us / 1e6 - welcome[3] / 1000) > 0:
@@ -147,6 +147,9 @@ class Viewer:
         if self._checks_in and welcome[10]:
             self._epoch = welcome[10]
         self._recorder.add("welcome", viewer=self.id, clock=self.clock, lag=arrived - self._greeted, now_ms=welcome[3])
+        if is_new:
+            for key in self.open:
+                self._retry(key, 0.03, now())
 
     def _repeat(self, key: int, body: bytes) -> None:
         self._recorder.add("repeat", viewer=self.id, key=key)
@@ -162,9 +165,10 @@ class Viewer:
                 wait_s * self._random.uniform(1, 1.5), self._repeat_hello, nonce, _longer(wait_s, self._greeted)
             )
 
-    def _retry(self, key, wait_s, since):
-        if key in self.open:
-            self._later(wait_s, self._retry, key, _longer(wait_s, since), since)
+    def _retry(self, key, wait_s, since, clock=None):
+        """The pauses start afresh under a new clock, which ends those that began under `clock`."""
+        if key in self.open and clock in (None, self.clock):
+            self._later(wait_s, self._retry, key, _longer(wait_s, since), since, self.clock)
             if wait_s > 0.2:  # it has waited 0.21 s
                 self._standby.ask(bool(self.open))
             return self._say(self.open[key])
