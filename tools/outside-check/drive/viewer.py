@@ -23,6 +23,7 @@ class Viewer:
         self._send_to, self._later, self._recorder, self._random = send, later, recorder, random
         self.clock = self.channel = self._held = self._nonce = self._greeted = self._last_id = self._offset = 0
         self.open, self._settled, self._newest = {}, [], 0
+        self._asked = 0, 0, None  # the arguments of the newest request
         self._told = 0, 0.0  # a site time in ms, and a moment by which it had come
         self.asleep = 0.0  # since when
         self._checks_in, self._at_stand_in = person["checks_in"], False
@@ -51,6 +52,7 @@ class Viewer:
     def request(self, channel, age_s, kbps):
         self._last_id = max(self._last_id + 1, int((now() + self._offset) * 1e6))
         key = self._newest = self.clock ^ self._last_id
+        self._asked = channel, age_s, kbps
         body = fixed64(1, self.clock) + number(2, self._last_id) + number(3, channel) + nested(4, self.device.encode())
         self.open[key] = nested(5, body + (nested(5, self._measurement(age_s, kbps)) if kbps else b""))
         self._recorder.add("request", viewer=self.id, key=key, channel=channel, port=self.agent_port)
@@ -100,8 +102,8 @@ class Viewer:
                 self._settled = self._settled[-11:] + [(answer[2], answer[1] ^ answer[2], body)]
                 if newest:
                     self.open.clear()  # older ones need no more retries
-                if newest and (answer[3], answer[4]) == (network.PENDING, network.AGENT_CHANGED):
-                    self.request(0, 0, None)  # a leave that the new agent cannot trace is made anew
+                if newest and answer[4] == network.AGENT_CHANGED:
+                    self.request(*self._asked)
 
     def _follow(self, redirect):
         port = self._known_agents[redirect[1]]  # it sends nowhere else
