@@ -30,6 +30,7 @@ One moment's figures cannot, so the cut is the test. At a bottleneck the loss en
 | Bursts at the head-end | Each ends during its trial and seems cured, so the site would walk down by a step for each. After three cuts that no probe provoked, the next waits 5 s, and all are taken back if the loss ends unaided. |
 | Other traffic in the same queue | It takes a part of the room that a cut frees, so the loss only falls. The two measurements give the load at which it would end, and the next cut goes there. |
 | Congestion beside a head-end's loss | The second trial fails, and only that one is taken back. |
+| TCP downloads, and sites with few packets | See [judging a trial](judging-a-trial-cut.md). |
 | A cut that parks everybody | Nothing arrives, which would pass for a cure. It is taken back. |
 
 The first idea for bursts was to give up at the third cut. A radio link that fades in steps would then be restored just when it is weakest, so the rule waits instead. That costs such a link 5 s at its fourth step.

@@ -9,8 +9,8 @@ import tv.tiercast.forwarder.plane.Arrivals;
 
 /**
  * Infers what an uplink carries from what it loses, since no monitor can read a congested or leased link. A head-end's loss
- * looks the same, so each cut is a trial, which is taken back unless it cures the loss. One that does is held, and then raised
- * in growing steps until it limits nothing. See journal/inferring-a-reading.md.
+ * looks the same, so each cut is a trial, which is taken back unless it cures the loss, or if the loss returns. One that lasts is
+ * raised in growing steps until it limits nothing. See journal/inferring-a-reading.md.
  */
 final class CongestionControl {
     /** As much of a link as a monitor gives TV. */
@@ -44,6 +44,9 @@ final class CongestionControl {
     /** A reading that the site has yet to fit follows the link when that has changed by this share. */
     private static final double LEAST_CHANGE = 0.1;
 
+    /** This share of loss spoils nearly every picture, so a deep trial has little to spoil. */
+    private static final double RUINOUS = 0.02;
+
     private static final long NO_LIMIT = Long.MAX_VALUE;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
@@ -55,8 +58,10 @@ final class CongestionControl {
     /** Those that may yet be taken back, the newest first. */
     private final Deque<Cut> cuts = new ArrayDeque<>(0);
 
+    private Relapses relapses = new Relapses();
     private long kbps = NO_LIMIT;
     private boolean onTrial;
+    private boolean halved;
     private long stepsFromUs;
     private int step;
 
@@ -70,6 +75,9 @@ final class CongestionControl {
     private long interruptedKbps;
     private int failedProbes;
     private int unprovokedCuts;
+
+    /** The rate of a queue that TV shares with other traffic; 0 until a trial has shown one. */
+    private double queueKbps;
 
     private @Nullable SharedLoss awaited;
     private long awaitedSinceUs;
@@ -109,10 +117,19 @@ final class CongestionControl {
             awaitFit(nowUs);
         } else if (nowUs < settledUs) {
             gauge.clear(); // a cut is under way, which explains any loss
-        } else if (onTrial) {
-            judgeTrial(loadKbps, nowUs);
+            relapses = new Relapses();
         } else {
-            watch(loadKbps, nowUs);
+            if (gauge.isLosing() && incurable.lasts(nowUs) && gauge.covers(Window.LONG)) {
+                incurable.onSeen(gauge.share(Window.LONG), nowUs);
+            }
+            if (!cuts.isEmpty()) {
+                relapses.add(arrivals, gauge.isLosing());
+            }
+            if (onTrial) {
+                judgeTrial(loadKbps, nowUs);
+            } else {
+                watch(loadKbps, nowUs);
+            }
         }
     }
 
@@ -144,26 +161,58 @@ final class CongestionControl {
             double share = gauge.share(window, tried);
             SharedLoss left = gauge.find(true);
             long roomKbps = tried.curingLoadKbps(loadKbps, share);
+            boolean hasFallen = halved || tried.share() - share > tried.chance();
             if (left != null && share > 2 * tried.share()) {
                 cut(left, nowUs);
-            } else if (left != null && roomKbps > 0) {
+            } else if (left != null && roomKbps > 0 && hasFallen) {
+                queueKbps = tried.queueKbps(loadKbps, share);
                 cut(left.through(Math.max(roomKbps, loadKbps / DEEPEST_FURTHER_CUT)), nowUs);
             } else if (2 * share < tried.share()) {
+                queueKbps = halved && queueKbps == 0 ? tried.queueKbps(loadKbps, share) : queueKbps;
                 hold(nowUs);
+            } else if (isInDoubt(tried, loadKbps, share)) {
+                kbps = cuts.pop().beforeKbps;
+                cut(tried.through(tried.loadKbps() / 2), nowUs);
+                halved = true;
             } else {
                 giveUp(Math.max(share, tried.share()), nowUs);
             }
         }
     }
 
-    /** Takes back the cut on trial, and those before it that were for no greater loss. */
-    private void giveUp(double share, long nowUs) {
+    /**
+     * Whether chance could hide a fall that leads to a cure. A small site has too few packets to show the effect of a small cut,
+     * and waiting would not sharpen the figure from before it. Half of the load shows it.
+     */
+    private boolean isInDoubt(SharedLoss tried, long loadKbps, double share) {
+        return 2 * loadKbps > tried.loadKbps()
+                && (tried.share() >= RUINOUS || queueKbps > 0)
+                && tried.curingLoadKbps(loadKbps, share - tried.chance()) > 0;
+    }
+
+    /** Takes back the newest cut, and those before it that were for no far greater loss than is left. */
+    private void giveUp(double leftShare, long nowUs) {
+        double triedShare = leftShare;
         do {
-            kbps = cuts.pop().beforeKbps;
-        } while (!cuts.isEmpty() && cuts.element().loss.share() < 2 * share);
+            Cut cut = cuts.pop();
+            kbps = cut.beforeKbps;
+            triedShare = Math.max(triedShare, cut.loss.share());
+        } while (!cuts.isEmpty() && !SharedLoss.dwarfs(cuts.element().loss.share(), leftShare));
         throughKbps = cuts.isEmpty() ? NO_LIMIT : cuts.element().loss.throughKbps();
-        incurable.onUncured(share, nowUs);
+        failedProbes = cuts.isEmpty() ? 0 : failedProbes;
+        queueKbps = cuts.isEmpty() ? 0 : queueKbps;
+        // If the full load loses far more than is left, that is worth another trial.
+        incurable.onUncured(Math.min(triedShare, 2 * leftShare), nowUs);
         hold(nowUs);
+    }
+
+    /** A loss that is growing may be a new one, so it waits for a lull. */
+    private boolean hasRelapsed() {
+        double share = cuts.isEmpty() ? 0 : relapses.share();
+        return share > 0
+                && !SharedLoss.dwarfs(cuts.element().loss.share(), share)
+                && gauge.covers(Window.EXPECTED)
+                && gauge.share(Window.EXPECTED) <= share;
     }
 
     private void watch(long loadKbps, long nowUs) {
@@ -171,6 +220,9 @@ final class CongestionControl {
         SharedLoss loss = gauge.find(probing);
         if (loss != null && !incurable.explains(loss.share(), nowUs)) {
             onLoss(loss, probing, nowUs);
+        } else if (hasRelapsed()) {
+            awaited = null;
+            giveUp(relapses.share(), nowUs);
         } else if (awaited != null) {
             awaitEnd(awaited, nowUs);
         } else if (kbps != NO_LIMIT) {
@@ -180,6 +232,7 @@ final class CongestionControl {
             throughKbps = NO_LIMIT;
             interruptedKbps = 0;
             failedProbes = 0;
+            queueKbps = 0;
             unprovokedCuts = 0;
         }
     }
@@ -199,7 +252,8 @@ final class CongestionControl {
         } else {
             unprovokedCuts++;
         }
-        cut(loss, nowUs);
+        long roomKbps = Math.max(loss.roomKbps(queueKbps), loss.loadKbps() / DEEPEST_FURTHER_CUT);
+        cut(loss.through(Math.min(loss.throughKbps(), roomKbps)), nowUs);
     }
 
     /** If this loss ends with no cut, so may those have that seemed cured. */
@@ -227,6 +281,8 @@ final class CongestionControl {
         interruptedKbps = Math.max(interruptedKbps, loss.loadKbps());
         lastEvidenceUs = nowUs;
         onTrial = true;
+        halved = false;
+        relapses = new Relapses();
         awaited = null;
     }
 

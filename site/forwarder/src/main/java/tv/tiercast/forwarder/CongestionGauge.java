@@ -49,12 +49,6 @@ final class CongestionGauge {
 
     private record Tick(Arrivals arrivals, long loadKbps, boolean lossy) {}
 
-    private record Sum(int channels, int lossyChannels, long sent, long lost) {
-        double share() {
-            return (double) lost / Math.max(1, sent);
-        }
-    }
-
     /** The newest last. */
     private final List<Tick> ticks = new ArrayList<>(0);
 
@@ -87,9 +81,14 @@ final class CongestionGauge {
                 .anyMatch(group -> group.channel() != groups.get(0).channel());
     }
 
+    /** Whether the last tick has lost any packet. */
+    boolean isLosing() {
+        return !ticks.isEmpty() && last(1).get(0).lossy;
+    }
+
     /** As {@link SharedLoss#share}, of a window that is covered. */
     double share(Window window) {
-        return Tallies.of(last(window.ticks())).sum().share();
+        return tally(last(window.ticks())).sum().share();
     }
 
     /**
@@ -97,7 +96,7 @@ final class CongestionGauge {
      * but not theirs, and that is no gain.
      */
     double share(Window window, SharedLoss earlier) {
-        Tallies now = Tallies.of(last(window.ticks()));
+        LossTally now = tally(last(window.ticks()));
         double share = now.sum().share();
         return Math.max(share, earlier.share() * Math.min(1, now.partLeftOf(earlier)));
     }
@@ -118,27 +117,27 @@ final class CongestionGauge {
         List<Tick> span = last(window.ticks());
         for (int from = span.size() - window.partTicks; from >= 0; from -= window.partTicks) {
             List<Tick> part = span.subList(from, from + window.partTicks);
-            if (part.stream().noneMatch(Tick::lossy) || Tallies.of(part).sum().share() < LEAST_SHARE) {
+            if (part.stream().noneMatch(Tick::lossy) || tally(part).sum().share() < LEAST_SHARE) {
                 return null;
             }
         }
-        Sum whole = Tallies.of(span).sum();
-        int leastChannels = expected && whole.channels == 1 ? 1 : Math.max(2, whole.channels / ONE_CHANNEL_IN);
+        LossTally.Sum whole = tally(span).sum();
+        int leastChannels = expected && whole.channels() == 1 ? 1 : Math.max(2, whole.channels() / ONE_CHANNEL_IN);
         // The loss may have begun anywhere in the first part, so that is not measured.
         Arrivals before = span.get(window.partTicks - 1).arrivals;
         long elapsedUs = newest().countedUs() - before.countedUs();
-        if (whole.lossyChannels < leastChannels || whole.lost < LEAST_LOST_PACKETS || elapsedUs <= 0) {
+        if (whole.lossyChannels() < leastChannels || whole.lost() < LEAST_LOST_PACKETS || elapsedUs <= 0) {
             return null;
         }
         List<Tick> measured = span.subList(window.partTicks, span.size());
-        Tallies tallies = Tallies.of(measured);
+        LossTally tallies = tally(measured);
         double share = tallies.sum().share();
         long loadKbps = measured.stream().mapToLong(Tick::loadKbps).max().orElseThrow();
         // The bytes include other senders', and bare MPEG-TS undercounts heavy loss. So each figure can only be too
         // high.
         long arrivedKbps =
                 Math.max(newest().totalBytes() - before.totalBytes(), leastBytes(measured)) * 8_000 / elapsedUs;
-        return new SharedLoss(window, share, tallies.shares(), whole.lost, loadKbps, Math.min(arrivedKbps, (long)
+        return new SharedLoss(window, share, tallies.shares(), whole.lost(), loadKbps, Math.min(arrivedKbps, (long)
                 (loadKbps * (1 - share))));
     }
 
@@ -150,67 +149,17 @@ final class CongestionGauge {
                 .sum();
     }
 
+    private static LossTally tally(List<Tick> span) {
+        LossTally tally = new LossTally();
+        span.forEach(tick -> tally.add(tick.arrivals));
+        return tally;
+    }
+
     private Arrivals newest() {
         return ticks.get(ticks.size() - 1).arrivals;
     }
 
     private List<Tick> last(int count) {
         return ticks.subList(ticks.size() - count, ticks.size());
-    }
-
-    /** Packets, by channel. Only the channels that have lost some are in {@code lost}. */
-    private record Tallies(Int2LongMap sent, Int2LongMap lost) {
-        static Tallies of(List<Tick> span) {
-            Int2LongOpenHashMap sent = new Int2LongOpenHashMap();
-            Int2LongOpenHashMap lost = new Int2LongOpenHashMap();
-            for (Tick tick : span) {
-                for (Arrivals.Count group : tick.arrivals.groups()) {
-                    sent.addTo(group.channel(), group.sent());
-                    if (group.lost() > 0) {
-                        lost.addTo(group.channel(), group.lost());
-                    }
-                }
-            }
-            return new Tallies(sent, lost);
-        }
-
-        /** Of several channels, the one that lost most is left out, since its feed may be bad. */
-        Sum sum() {
-            long allSent = sent.values().longStream().sum();
-            long allLost = lost.values().longStream().sum();
-            if (sent.size() > 1 && !lost.isEmpty()) {
-                int worst = Collections.max(
-                                lost.int2LongEntrySet(), Comparator.comparingLong(Int2LongMap.Entry::getLongValue))
-                        .getIntKey();
-                allSent -= sent.get(worst);
-                allLost -= lost.get(worst);
-            }
-            return new Sum(sent.size(), lost.size(), allSent, allLost);
-        }
-
-        /** This loss over what these packets would have lost at their channels' earlier shares; 0 if that is nothing. */
-        double partLeftOf(SharedLoss earlier) {
-            Int2LongMap unchanged = new Int2LongOpenHashMap();
-            for (int channel : sent.keySet()) {
-                double share = earlier.shareByChannel().getOrDefault(channel, earlier.share());
-                if (share * sent.get(channel) >= 1) {
-                    unchanged.put(channel, Math.round(share * sent.get(channel)));
-                }
-            }
-            if (unchanged.size() > 1) {
-                return (double) sum().lost / new Tallies(sent, unchanged).sum().lost;
-            }
-            return unchanged
-                    .keySet()
-                    .intStream()
-                    .mapToDouble(only -> (double) lost.get(only) / unchanged.get(only))
-                    .sum();
-        }
-
-        Int2DoubleMap shares() {
-            Int2DoubleMap shares = new Int2DoubleOpenHashMap();
-            sent.forEach((channel, packets) -> shares.put(channel, (double) lost.get(channel) / Math.max(1, packets)));
-            return shares;
-        }
     }
 }

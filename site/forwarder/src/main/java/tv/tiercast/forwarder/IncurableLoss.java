@@ -21,9 +21,18 @@ final class IncurableLoss {
         seenUs = nowUs;
     }
 
+    boolean lasts(long nowUs) {
+        return nowUs - seenUs < pauseUs && nowUs - triedUs < RETRY_US;
+    }
+
+    /** While it lasts, a loss that is too slight or too brief to call for a cut shows that it has not ended. */
+    void onSeen(double lostShare, long nowUs) {
+        seenUs = SharedLoss.dwarfs(share, lostShare) ? seenUs : nowUs;
+    }
+
     boolean explains(double lostShare, long nowUs) {
         double margin = Math.min(share + 0.005, 0.15 * (1 - share));
-        boolean explains = nowUs - seenUs < pauseUs && nowUs - triedUs < RETRY_US && lostShare <= share + margin;
+        boolean explains = lasts(nowUs) && lostShare <= share + margin;
         seenUs = explains ? nowUs : seenUs;
         return explains;
     }

@@ -20,6 +20,8 @@ record SharedLoss(
     /** A fall in the loss must be so many standard deviations. */
     private static final double SIGNIFICANT = 3;
 
+    private static final double WORST_TO_USUAL = 8;
+
     /** The forecast is rough, and falling short of the cure costs another second of picture. */
     private static final double MARGIN = 1.15;
 
@@ -40,17 +42,40 @@ record SharedLoss(
      * TV's load.
      */
     long curingLoadKbps(long lowerKbps, double lowerShare) {
-        if (share - lowerShare <= share * SIGNIFICANT * Math.sqrt(2 / lostDatagrams()) || lowerKbps >= loadKbps) {
+        if (lowerShare >= share || lowerKbps >= loadKbps) {
             return 0;
         }
-        double offered = 1 / (1 - share);
-        double lowerOffered = 1 / (1 - lowerShare);
-        double kbps = lowerKbps - MARGIN * (lowerOffered - 1) * (loadKbps - lowerKbps) / (offered - lowerOffered);
+        double kbps = lowerKbps - MARGIN * excess(lowerShare) * queueKbps(lowerKbps, lowerShare);
         return kbps < LEAST_ROOM * loadKbps ? 0 : (long) kbps;
+    }
+
+    /** The rate of such a queue, given that a lower load has lost less. */
+    double queueKbps(long lowerKbps, double lowerShare) {
+        return (loadKbps - lowerKbps) / (excess(share) - excess(lowerShare));
+    }
+
+    /** The load at which the loss would end in a queue of that rate. */
+    long roomKbps(double queueKbps) {
+        return (long) (loadKbps - MARGIN * excess(share) * queueKbps);
+    }
+
+    /** The greatest fall from this share that could be chance. */
+    double chance() {
+        return share * SIGNIFICANT * Math.sqrt(2 / lostDatagrams());
+    }
+
+    /** Whether these are different losses. One is noticed at its worst, so even a quarter of that may be just its usual share. */
+    static boolean dwarfs(double share, double lesserShare) {
+        return share - lesserShare > Math.min((WORST_TO_USUAL - 1) * lesserShare, 0.15 * (1 - lesserShare));
     }
 
     SharedLoss through(long kbps) {
         return new SharedLoss(window, share, shareByChannel, lostPackets, loadKbps, kbps);
+    }
+
+    /** What is dropped for each byte that passes. */
+    private static double excess(double share) {
+        return share / (1 - share);
     }
 
     private double lostDatagrams() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ class CongestionControlTest {
         double linkShare = 10;
         long monitoredKbps = Long.MAX_VALUE;
         long otherKbps;
+        LongToDoubleFunction queueLoss = kbps -> 0;
         int drainTicks;
         boolean cutOff;
         boolean lowersInTurn;
@@ -75,7 +77,8 @@ class CongestionControlTest {
         private Arrivals carry() {
             long offeredKbps =
                     last(loads, 1 + drainTicks).stream().max(Long::compare).orElseThrow();
-            double carried = Math.min(1, linkShare * needKbps / (offeredKbps + otherKbps));
+            double carried = Math.min(1, linkShare * needKbps / (offeredKbps + otherKbps))
+ * (1 - queueLoss.applyAsDouble(offeredKbps));
             List<Arrivals.Count> counts = new ArrayList<>();
             for (int channel = 1; channel <= channels; channel++) {
                 int sent = (int) (kbpsOf(channel, offeredKbps) / KBPS_PER_DATAGRAM_A_TICK + random.nextDouble());
@@ -137,10 +140,34 @@ class CongestionControlTest {
                 })
                 .toArray();
 
-        assertThat(overfull).hasSizeLessThan(10);
+        assertThat(overfull).isEmpty();
+    }
+
+    /** A probe that fails loses little, which makes its cure still harder to see. */
+    @ParameterizedTest
+    @CsvSource({"2, 2.5, 2.0", "3, 2.5, 1.7", "3, 5, 4.5", "12, 2.5, 2.25"})
+    void andItStaysFittedThroughItsProbes(int channels, double linkShare, double otherShare) {
+        assertThat(lossyTicksBySeed(channels, linkShare, otherShare)).allMatch(ticks -> ticks < 400);
+    }
+
+    @Test
+    void evenIfOnlyAFewPacketsASecondFit() {
+        List<Integer> lossyTicks = lossyTicksBySeed(2, 2.5, 2.25);
+
         OpenBug.breaks(
-                "A small site has too few packets to see that its first cut has lessened the loss.",
-                () -> assertThat(overfull).isEmpty());
+                "At about 1 Mbit/s, a loss that a deeper cut would end looks like one that has returned.",
+                () -> assertThat(lossyTicks).allMatch(ticks -> ticks < 400));
+    }
+
+    private static List<Integer> lossyTicksBySeed(int channels, double linkShare, double otherShare) {
+        return LongStream.rangeClosed(1, 20)
+                .mapToObj(seed -> {
+                    Site site = new Site(channels, seed);
+                    site.linkShare = linkShare;
+                    site.otherKbps = (long) (otherShare * site.needKbps);
+                    return site.run(180).lossyTicks;
+                })
+                .toList();
     }
 
     @Test
@@ -228,17 +255,39 @@ class CongestionControlTest {
     /** A TCP download overflows the queue every few seconds, whatever room TV leaves it. */
     @Test
     void norDoesADownloadInTheSameQueue() {
-        Site site = new Site(6, 1);
-        while (site.nowUs < 300_000_000) {
-            site.feedLoss = channel -> 0.05;
-            site.run(0.3).feedLoss = channel -> 0;
-            site.run(site.random.nextDouble(1, 6));
-        }
+        for (long seed = 1; seed <= 10; seed++) {
+            Site site = new Site(6, seed);
+            while (site.nowUs < 300_000_000) {
+                site.feedLoss = channel -> 0.05;
+                site.run(0.3).feedLoss = channel -> 0;
+                site.run(site.random.nextDouble(1, 6));
+            }
 
-        assertThat(site.loads).allMatch(kbps -> kbps > site.needKbps / 2);
-        OpenBug.breaks(
-                "A pause in a download's losses passes for a cure.",
-                () -> assertThat(site.lowTicks).isLessThan(600));
+            assertThat(site.loads).allMatch(kbps -> kbps > site.needKbps / 2);
+            assertThat(site.lowTicks).as("seed %d", seed).isLessThan(600);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 5", "2, 40", "8, 40", "32, 40"})
+    void norDoDownloadsThatTakeWhatTvYields(int downloads, int roundTripMs) {
+        for (long seed = 1; seed <= 10; seed++) {
+            Site site = new Site(6, seed);
+            site.queueLoss = new DownloadQueue(2 * site.needKbps, downloads, roundTripMs, seed)::carry;
+
+            assertThat(site.run(300).lowTicks).as("seed %d", seed).isLessThan(600);
+        }
+    }
+
+    @Test
+    void strayLossesNeitherUndoACureNorStandInForALossThatHasEnded() {
+        Site site = new Site(40, 1);
+        site.feedLoss = channel -> 0.2;
+        site.run(30).feedLoss = channel -> 0.0003;
+        site.run(30).linkShare = 0.85;
+
+        assertThat(site.run(2).loadOfLink()).isBetween(0.8, 1.0);
+        assertThat(site.run(20).loadOfLink()).isBetween(0.8, 1.0);
     }
 
     @Test
