@@ -78,7 +78,7 @@ class CongestionControlTest {
             long offeredKbps =
                     last(loads, 1 + drainTicks).stream().max(Long::compare).orElseThrow();
             double carried = Math.min(1, linkShare * needKbps / (offeredKbps + otherKbps))
- * (1 - queueLoss.applyAsDouble(offeredKbps));
+                    * (1 - queueLoss.applyAsDouble(offeredKbps));
             List<Arrivals.Count> counts = new ArrayList<>();
             for (int channel = 1; channel <= channels; channel++) {
                 int sent = (int) (kbpsOf(channel, offeredKbps) / KBPS_PER_DATAGRAM_A_TICK + random.nextDouble());
