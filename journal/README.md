@@ -130,6 +130,7 @@ Read these first. They shaped the product most.
 - [full-switch](full-switch.md): A cut always gets through a driven switch.
 - [measured-upstream-loss](measured-upstream-loss.md): The forwarder counts each group's loss, in place of a vote among viewers.
 - [inferring-a-reading](inferring-a-reading.md): Loss that several channels share becomes a link reading, on trial.
+- [judging-a-trial-cut](judging-a-trial-cut.md): A cut stays on trial while it stands, and one in doubt goes deeper.
 - [flow-notes](flow-notes.md): What a bridge remembers for the next forwarder, and for `--rejoin`.
 - [leave-time](leave-time.md): How long a left group costs its rate, and how a challenge proves fast leave.
 - [one-igmp-host](one-igmp-host.md): The forwarder speaks IGMP for drivers too, with the code that serves the bridge.

@@ -9,8 +9,8 @@ Each row is one run on real processes, with a real bridge or Open vSwitch and da
 | Find | What became of it |
 |---|---|
 | Two bad feeds of eight kept the site low. | [Mended](../bugs/bad-feeds-pass-for-congestion.md). |
-| TCP downloads in TV's queue lower TV and cure nothing. On a port of 24 Mbit/s, two CUBIC downloads held TV at 6 to 6.8 of its 10.8 Mbit/s for 66 s, and one at 7.6 to 9.2 for 50 s. Packets went on being lost. TCP takes whatever TV yields, and the pauses between its overflows pass for cures. | Open. Longer trials would tell, but would slow the fitting of steady traffic. |
-| In the model of `CongestionControlTest`, a site of six channels whose queue steady traffic fills was not fitted after 14 s in 6 of 30 seeds. By reading, its first trial has too few packets to show a fall, and the loss then counts as incurable. The real run below was fitted. | Open. |
+| TCP downloads in TV's queue lower TV and cure nothing. On a port of 24 Mbit/s, two CUBIC downloads held TV at 6 to 6.8 of its 10.8 Mbit/s for 66 s, and one at 7.6 to 9.2 for 50 s. Packets went on being lost. TCP takes whatever TV yields, and the pauses between its overflows pass for cures. | [Mended](../judging-a-trial-cut.md). |
+| In the model of `CongestionControlTest`, a site of six channels whose queue steady traffic fills was not fitted after 14 s in 6 of 30 seeds. By reading, its first trial has too few packets to show a fall, and the loss then counts as incurable. The real run below was fitted. | [Mended](../judging-a-trial-cut.md), but for the smallest loads. |
 | The checker excused any inferred cut that was not an early one, even with no loss at all. | It now judges each fall of the reading, until the forwarder is first lost from view. `InferredReadingsTest` plants the faults. |
 
 The checker still takes the forwarder's word for a reading's depth and for when it ends, so it would not have found the bad feeds. It judges nothing of this with real video.

@@ -41,6 +41,9 @@ final class CongestionControl {
     /** A cut that rests on a forecast leaves at least one part in this many of the load. */
     private static final int DEEPEST_FURTHER_CUT = 3;
 
+    /** A site that is in touch fits within this time. Until then, what still arrives must not undo a deeper cut. */
+    private static final long FIT_US = 1_000_000;
+
     /** A reading that the site has yet to fit follows the link when that has changed by this share. */
     private static final double LEAST_CHANGE = 0.1;
 
@@ -140,7 +143,7 @@ final class CongestionControl {
         if (last == null ? loss == null && gauge.covers(Window.LONG) : hasEnded(last.loss)) {
             kbps = last == null ? NO_LIMIT : cuts.pop().beforeKbps;
             hold(nowUs);
-        } else if (loss != null && (last == null || replaces(loss, last.loss))) {
+        } else if (loss != null && (last == null || (nowUs - lastEvidenceUs > FIT_US && replaces(loss, last.loss)))) {
             kbps = last == null ? NO_LIMIT : cuts.pop().beforeKbps;
             cut(loss, nowUs);
         }

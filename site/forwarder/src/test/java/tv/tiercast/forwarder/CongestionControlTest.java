@@ -32,6 +32,7 @@ class CongestionControlTest {
         long otherKbps;
         LongToDoubleFunction queueLoss = kbps -> 0;
         int drainTicks;
+        int fitTicks;
         boolean cutOff;
         boolean lowersInTurn;
         boolean countsBytes = true;
@@ -58,7 +59,7 @@ class CongestionControlTest {
                 limits.add(Math.min(needKbps, limitKbps()));
                 long nextKbps = cutOff
                         ? loadKbps
-                        : last(limits, 60).stream().min(Long::compare).orElseThrow();
+                        : last(limits.subList(0, limits.size() - fitTicks), 60).stream().min(Long::compare).orElseThrow();
                 cuts += nextKbps < loadKbps ? 1 : 0;
                 loadKbps = nextKbps;
                 lowTicks += loadKbps < needKbps ? 1 : 0;
@@ -141,6 +142,16 @@ class CongestionControlTest {
                 .toArray();
 
         assertThat(overfull).isEmpty();
+    }
+
+    @Test
+    void andOneThatTakesAMomentToFitKeepsItsDeeperReading() {
+        Site site = new Site(12, 1);
+        site.fitTicks = 4;
+        site.linkShare = 2.5;
+        site.otherKbps = 2 * site.needKbps;
+
+        assertThat(site.run(8).limitKbps()).isLessThanOrEqualTo(site.needKbps / 2);
     }
 
     /** A probe that fails loses little, which makes its cure still harder to see. */
