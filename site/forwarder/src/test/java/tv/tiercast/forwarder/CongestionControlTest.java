@@ -59,7 +59,9 @@ class CongestionControlTest {
                 limits.add(Math.min(needKbps, limitKbps()));
                 long nextKbps = cutOff
                         ? loadKbps
-                        : last(limits.subList(0, limits.size() - fitTicks), 60).stream().min(Long::compare).orElseThrow();
+                        : last(limits.subList(0, limits.size() - fitTicks), 60).stream()
+                                .min(Long::compare)
+                                .orElseThrow();
                 cuts += nextKbps < loadKbps ? 1 : 0;
                 loadKbps = nextKbps;
                 lowTicks += loadKbps < needKbps ? 1 : 0;
