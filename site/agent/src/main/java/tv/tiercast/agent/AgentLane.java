@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.agent.link.ControllerPort;
 import tv.tiercast.agent.link.Controllers;
 import tv.tiercast.agent.link.ForwarderLink;
 import tv.tiercast.agent.link.Pulse;
@@ -75,7 +76,8 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         this.loop = loop;
         clock = new SiteClock(platform, loop);
         cuts = new CutsFirst(loop);
-        settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, catalogs)));
+        ControllerPort port = new ControllerPort(platform.network(), loop);
+        settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, port, catalogs)));
         forwarder = new ForwarderLink(clock, this);
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
         id = platform.randomLong() | 1;
@@ -294,9 +296,9 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
         private long configVersion;
 
-        LinkGroup(SiteSet members, LaneSettings settings, Loop catalogs) {
+        LinkGroup(SiteSet members, LaneSettings settings, ControllerPort port, Loop catalogs) {
             this.members = members;
-            controllers = new Controllers(platform.network(), loop, catalogs, clock, members, settings::route, this);
+            controllers = new Controllers(port, catalogs, clock, members, settings::route, this);
         }
 
         @Override

@@ -14,7 +14,7 @@ final class ControllerEchoes {
     static final long LONGEST_GAP_MS = 1_000;
 
     /** A controller that has held our time for longer may no longer hear us. */
-    private static final long LONGEST_HOLD_MS = SiteProtocol.ASK_MS * 5 / 4;
+    static final long LONGEST_HOLD_MS = SiteProtocol.ASK_MS * 5 / 4;
 
     /** If the controller's clock has gained this much on ours, ours has stood still. */
     private static final long LEAST_SLEEP_MS = 200;

@@ -92,6 +92,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     private final List<FromSite> summaries = new ArrayList<>();
     private final List<FromSite> posts = new ArrayList<>();
     private int postBytes;
+    private long keysId;
     private long keysDueMs;
     private int batchBytes;
     private long batchBeganMs;
@@ -158,7 +159,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             frame.setWantsDatagramKeys(true);
         }
         boolean inDoubt = path.isInDoubt();
-        byte[] bytes = frame.setNowMs(nowMs).setHearsNoDatagrams(inDoubt).build().toByteArray();
+        byte[] bytes =
+                frame.setNowMs(nowMs).setHearsNoDatagrams(inDoubt).build().toByteArray();
         if (!onLink) {
             path.send(bytes);
         }
@@ -171,7 +173,6 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         }
     }
 
-    /** Takes any datagram, which may be another controller's. */
     void onDatagram(byte[] data, int length) {
         byte[] frame = path.open(data, length);
         try {
@@ -255,8 +256,17 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             revisions.clear();
             flushPosts();
             post(AgentFrame.newBuilder().setQuestion(Question.newBuilder().setShards(controllers.shardBits())), onLink);
-            echoes.onAsked(nowMs);
+            if (!onLink) {
+                echoes.onAsked(nowMs);
+            }
         }
+    }
+
+    /** The controller is needed no more. */
+    void end() {
+        controllers.port.forget(keysId, this);
+        path.forget();
+        close();
     }
 
     void handBack(SealedCatalog kept) {
@@ -363,6 +373,9 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         if (frame.hasDatagramKeys()) {
             Link link = requireNonNull(link());
             echoes.onNewKeys();
+            controllers.port.forget(keysId, this);
+            keysId = frame.getDatagramKeys().getId();
+            controllers.port.onKeys(keysId, this);
             path.onKeys(frame.getDatagramKeys(), requireNonNull(link.dialled()), link.peer());
         }
         take(frame, false);
@@ -380,8 +393,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         } else if (newest && frame.getEcho().hasShard()) {
             shards.put(frame.getEcho().getShard().getShard(), frame.getEcho().getShard());
         }
-        // One that is too old to vouch for itself is left to be repeated.
-        if (nowMs - framesSinceMs() < SiteProtocol.LEASE_MS) {
+        // One that the controller could not date is left to be repeated, since no early cut may rest on it.
+        if (frame.getEcho().getHeldMs() <= ControllerEchoes.LONGEST_HOLD_MS) {
             for (ToSite message : frame.getMessagesList()) {
                 if (message.getDeclared().getRevision() > 0) {
                     revisions.merge(message.getSite(), message.getDeclared().getRevision(), Math::max);

@@ -20,7 +20,6 @@ import tv.tiercast.protocol.site.SealedCatalogs;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
-import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Redialer;
@@ -62,7 +61,7 @@ public final class Controllers {
 
     private final Listener listener;
     private final SiteSet sites;
-    private final DatagramPort port;
+    final ControllerPort port;
     private final ControlLoss loss = new ControlLoss();
     private final KeptCatalog catalog = new KeptCatalog();
     private final CatalogFetcher<ControllerLink> fetcher;
@@ -79,24 +78,21 @@ public final class Controllers {
 
     /** Catalogs are unpacked on the worker. */
     public Controllers(
-            Network network,
-            Loop loop,
+            ControllerPort port,
             Executor worker,
             SiteClock clock,
             SiteSet sites,
             UnaryOperator<Address> routes,
             Listener listener) {
-
-        this.network = network;
-        this.loop = loop;
+        this.port = port;
+        this.network = port.network;
+        this.loop = port.loop;
         this.clock = clock;
         this.routes = routes;
         this.listener = listener;
         this.fetcher = new CatalogFetcher<>(loop, worker, new Catalogs());
         this.shards = List.of(new ShardRoute(0, new ShardContact(clock, clock.nowMs())));
         this.sites = sites;
-        this.port = network.bindForChannels(
-                new Address("0.0.0.0", 0), loop, (from, data, length) -> onDatagram(data, length));
     }
 
     public void start(List<Address> seeds) {
@@ -278,10 +274,6 @@ public final class Controllers {
         listener.onKeptCatalog(catalog.get());
     }
 
-    private void onDatagram(byte[] data, int length) {
-        links.forEach(link -> link.onDatagram(data, length));
-    }
-
     /** The link has opened or closed. */
     void onLink(ControllerLink link) {
         fetcher.onClose(link);
@@ -333,7 +325,7 @@ public final class Controllers {
                     .map(Map.Entry::getValue)
                     .toList());
         }
-        before.stream().filter(link -> !links.contains(link)).forEach(ControllerLink::close);
+        before.stream().filter(link -> !links.contains(link)).forEach(ControllerLink::end);
     }
 
     /** A seed that already reaches the controller is kept, whatever name it goes by. */
@@ -351,7 +343,8 @@ public final class Controllers {
     }
 
     private ControllerLink dial(Address address) {
-        ControllerLink link = new ControllerLink(address, clock, new DatagramPath(network, port, clock, loss), this);
+        ControllerLink link =
+                new ControllerLink(address, clock, new DatagramPath(network, port.socket, clock, loss), this);
         link.dial(
                 network,
                 new Redialer(

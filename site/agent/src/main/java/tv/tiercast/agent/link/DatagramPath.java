@@ -1,8 +1,8 @@
 package tv.tiercast.agent.link;
 
-import tv.tiercast.protocol.SiteProtocol;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.DatagramKeys;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Identity;

@@ -1,12 +1,12 @@
 package tv.tiercast.agent.link;
 
-import tv.tiercast.protocol.SiteProtocol;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.SiteWorld;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.ShardPresence;
 
 /** How a lane reaches one shard: its replicas, the way to its leader, and how long that takes. */

@@ -1,16 +1,16 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.agent.link.Controllers;
-import tv.tiercast.runtime.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.link.Controllers;
 import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.agent.viewer.SilenceWatch;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.LossSpell;
+import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.SiteLogLines;
 
 /** The alarms that a site's owner raises about its standby, its viewers and its way to the controllers. Each is logged when it begins. */

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.agent.link.ControllerPort;
 import tv.tiercast.agent.link.Controllers;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.agent.link.SiteClock;
@@ -100,6 +101,7 @@ final class SyntheticLane {
 
     private final Platform platform;
     private final Loop loop;
+    private final ControllerPort port;
     private final SiteClock clock;
     private final Map<Long, Lineup> catalogs;
     private final SplittableRandom random;
@@ -116,9 +118,16 @@ final class SyntheticLane {
     private int beats;
 
     /** @param catalogs by version, for all the lanes of that loop */
-    SyntheticLane(Platform platform, Loop loop, Map<Long, Lineup> catalogs, Population population, int[] ids) {
+    SyntheticLane(
+            Platform platform,
+            Loop loop,
+            ControllerPort port,
+            Map<Long, Lineup> catalogs,
+            Population population,
+            int[] ids) {
         this.platform = platform;
         this.loop = loop;
+        this.port = port;
         this.clock = new SiteClock(platform, loop);
         this.members = SiteSet.of(IntStream.of(ids));
         this.links = newAgent(true);
@@ -242,8 +251,7 @@ final class SyntheticLane {
     }
 
     private Controllers newAgent(boolean owns) {
-        Controllers agent =
-                new Controllers(platform.network(), loop, loop, clock, members, address -> address, new Hearer(owns));
+        Controllers agent = new Controllers(port, loop, clock, members, address -> address, new Hearer(owns));
         agents.add(agent);
         return agent;
     }

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.link.ControllerPort;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.lab.population.Population;
@@ -72,10 +73,14 @@ public final class SyntheticRun {
         List<Map<Long, Lineup>> catalogs = Stream.<Map<Long, Lineup>>generate(HashMap::new)
                 .limit(loops.size())
                 .toList();
+        List<ControllerPort> ports = loops.stream()
+                .map(each -> new ControllerPort(platform.network(), each))
+                .toList();
         this.lanes = IntStream.range(0, count)
                 .mapToObj(i -> new SyntheticLane(
                         platform,
                         loops.get(i % loops.size()),
+                        ports.get(i % loops.size()),
                         catalogs.get(i % loops.size()),
                         population,
                         IntStream.iterate(i, at -> at < sites.length, at -> at + count)
