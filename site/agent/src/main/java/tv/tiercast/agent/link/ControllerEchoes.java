@@ -20,7 +20,7 @@ final class ControllerEchoes {
     private static final long LEAST_SLEEP_MS = 200;
 
     /** An answer that is this much later than usual has been lost, or has waited for a lost segment. */
-    static final long STALL_MS = 150;
+    private static final long STALL_MS = 150;
 
     private final SiteClock clock;
     private final RoundTrips roundTrips = new RoundTrips();

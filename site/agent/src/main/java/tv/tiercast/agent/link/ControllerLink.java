@@ -239,7 +239,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             linkAskAtMs = nowMs + clock.jitter(Math.max(SiteProtocol.ASK_MS, waitedMs), 0.125);
             ask(true, nowMs);
         } else if (nowMs - echoes.unansweredSinceMs() > SiteProtocol.ASK_MS) {
-            askUnlessWithin(SiteProtocol.ASK_MS, nowMs); // or one lost datagram would have it taken for silent
+            askUnlessWithin(SiteProtocol.ASK_MS, nowMs); // so that its return is noticed
         }
     }
 

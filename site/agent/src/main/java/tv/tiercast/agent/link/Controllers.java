@@ -109,6 +109,9 @@ public final class Controllers {
         boolean lost = false;
         for (ShardRoute shard : inUse()) {
             dueMs = Math.min(dueMs, shard.ask(nowMs));
+            if (shard.isBroken()) {
+                review();
+            }
             lost |= nowMs - Math.max(shard.contact().servedMs(), clock.runningSinceMs(nowMs)) > SEARCH_AFTER_MS;
         }
         boolean fetching = false;

@@ -74,7 +74,8 @@ public final class ShardContact {
     long ask(@Nullable ControllerLink first, long nowMs) {
         if (first != null && first.echoes.isOwedSinceBefore(lullEndedMs)) {
             first.ask(false, nowMs); // its questions have backed off
-            roundAtMs = nowMs + roundTrips.lateMs() + ControllerEchoes.STALL_MS;
+        } else if (first != null && heardMs > first.echoes.unansweredSinceMs()) {
+            first.askUnlessWithin(2 * roundTrips.lateMs(), nowMs); // or one lost datagram would change the route
         }
         if (nowMs >= askAtMs) {
             askFirst(first, nowMs);
@@ -143,7 +144,8 @@ public final class ShardContact {
      * a silence of all, and taking the rest for silent would make every site repeat its work, twice.
      */
     boolean isSilentAlone(ControllerLink replica) {
-        return replica.echoes.isSilentBetween(lullEndedMs, leaseRenewedMs());
+        return leaseRenewedMs() > replica.echoes.unansweredSinceMs()
+ && replica.echoes.isSilentBetween(lullEndedMs, clock.nowMs());
     }
 
     /** Whether none has said in time that the shard is served, or we have not asked in time. */

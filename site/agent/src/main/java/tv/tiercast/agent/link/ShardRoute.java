@@ -114,6 +114,11 @@ public final class ShardRoute {
         return contact.ask(route == null ? null : route.link(), nowMs);
     }
 
+    /** Whether the route has fallen silent, and should be reviewed though nothing has come. */
+    boolean isBroken() {
+        return route != null && contact.isSilentAlone(route.link());
+    }
+
     void setReplicas(List<ControllerLink> links) {
         replicas = List.copyOf(links);
         contact.setReplicas(replicas);
