@@ -37,7 +37,7 @@ public final class CatalogFetcher<L> {
     /** Room for all that a grant can name, so that its repeat finds them. */
     private static final int MOST_KEPT = 6;
 
-    /** Another controller is asked too, once the first has been silent for so long, */
+    /** Another controller is asked too, once the first has been silent for so long, and for half as long as it had answered, */
     private static final long SILENCE_MS = SiteProtocol.LEASE_MS;
 
     /** or has owed its answer for so long. */
@@ -226,7 +226,7 @@ public final class CatalogFetcher<L> {
         return sources.values().stream()
                 .anyMatch(source -> source.askedMs.containsKey(digest)
                         && nowMs - source.askedMs.get(digest) < PATIENCE_MS
-                        && nowMs - source.heardMs < SILENCE_MS);
+                        && nowMs - source.heardMs < Math.max(SILENCE_MS, (source.heardMs - source.askedMs.get(digest)) / 2));
     }
 
     private void take(Source source, CatalogAnswer answer) {

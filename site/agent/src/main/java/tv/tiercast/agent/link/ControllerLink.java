@@ -45,6 +45,9 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     /** TCP has then backed off so far that a new link is quicker, once the path is mended. */
     private static final long UNANSWERED_MS = 3_000;
 
+    /** A controller takes a link for stalled after 1 s. */
+    private static final long LONGEST_LAGGING_GAP_MS = 800;
+
     /** A frame is read only when it is whole, so its first messages should not wait for many more. */
     private static final int FULL_FRAME_BYTES = 16 << 10;
 
@@ -79,6 +82,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     private long closedMs;
     private long checkInAtMs;
     private long linkAskAtMs;
+    private long lagsSinceMs = ControllerEchoes.NEVER;
     private LinkProgress progress = new LinkProgress();
 
     /** Of the connections before this one. */
@@ -226,17 +230,19 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return echoes.framesSinceMs();
     }
 
-    /** Asks on a link often while it lags, and seldom while it is idle. */
+    /** Asks on a link often when it begins to lag, and seldom while it is idle. */
     void keepLinkAlive(boolean owesCatalog, long nowMs) {
         Link link = link();
         if (link == null) {
             return;
         }
+        boolean lags = owesCatalog || progress.isInDoubt(nowMs);
+        lagsSinceMs = lags ? Math.min(lagsSinceMs, nowMs) : ControllerEchoes.NEVER;
         if (nowMs - Math.max(progress.unansweredSinceMs(), clock.runningSinceMs(nowMs)) > UNANSWERED_MS) {
             link.abort();
-        } else if (nowMs >= checkInAtMs || (nowMs >= linkAskAtMs && (owesCatalog || progress.isInDoubt(nowMs)))) {
-            long waitedMs = Math.min(ControllerEchoes.LONGEST_GAP_MS, nowMs - progress.unansweredSinceMs());
-            linkAskAtMs = nowMs + clock.jitter(Math.max(SiteProtocol.ASK_MS, waitedMs), 0.125);
+        } else if (nowMs >= checkInAtMs || (lags && nowMs >= linkAskAtMs)) {
+            long gapMs = Math.min(LONGEST_LAGGING_GAP_MS, Math.max(SiteProtocol.ASK_MS, (nowMs - lagsSinceMs) / 4));
+            linkAskAtMs = nowMs + clock.jitter(gapMs, 0.125);
             ask(true, nowMs);
         } else if (nowMs - echoes.unansweredSinceMs() > SiteProtocol.ASK_MS) {
             askUnlessWithin(SiteProtocol.ASK_MS, nowMs); // so that its return is noticed
