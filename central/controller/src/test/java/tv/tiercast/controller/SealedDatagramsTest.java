@@ -102,11 +102,11 @@ class SealedDatagramsTest {
     void aFloodIsHeldToTheSitesQuota() {
         assertThat(isAnswered(first, home)).isTrue();
 
-        for (int burst = 0; burst < 10; burst++) {
-            for (int i = 0; i < 4_000; i++) {
+        for (int burst = 0; burst < 100; burst++) {
+            for (int i = 0; i < 400; i++) {
                 home.post(first.seal(home.cookie, append(0)));
             }
-            cluster.run(100);
+            cluster.run(10);
         }
 
         assertThat(counted("messages_throttled_total")).isGreaterThan(15_000);
