@@ -35,7 +35,7 @@ We ran `lines.txt`, `tickets.txt`, `history.txt` and most of `sites.txt` on `362
 
 | Script | Why |
 |---|---|
-| `forwarder-restart-parks-for-a-join`, `opening-carries-out-a-withdrawn-cut` | Both demand that a restarted forwarder's opening drops what was stored, which [one commit](one-round-trip.md) gives up. In the first, a critical join parked a basic viewer, and a basic join was parked itself. In the second, an ended cut lowered three viewers for 0.2 s. Neither has a successor on real processes with a living owner. |
+| `forwarder-restart-parks-for-a-join`, `opening-carries-out-a-withdrawn-cut` | Both demand that a restarted forwarder's opening drops what was stored, which [one commit](one-round-trip.md) gives up. In the first, a critical join parked a basic viewer, and a basic join was parked itself. In the second, an ended cut lowered three viewers for 0.2 s. Their successors are `stored-join-comes-before-a-cut.py --owner-lives` and `stored-cut-that-has-ended-is-undone.py`, in `tools/rechecks`. |
 | `burst-collapses-a-lane` | 16 requests were still open after 30 s. It had three cores, and asks for six. |
 | `clock-jump-deletes-history` | It no longer sets up, since the history's file now appears a moment after a restart. With 8 s more for that, it passes. |
 | Five others | They need Prometheus or 0.5.0, which we did not provide. |
