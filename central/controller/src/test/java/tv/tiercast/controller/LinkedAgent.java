@@ -69,7 +69,7 @@ class LinkedAgent implements LinkHandler {
             }
         });
         for (int id = 0; id < 4; id++) {
-            new Redialer(platform.network(), TestCluster.member(id).siteAddress(), loop, 1000, this);
+            new Redialer(platform.network(), TestCluster.member(id).siteAddress(), loop, 4000, this);
         }
         loop.every(SiteProtocol.ASK_MS, MILLISECONDS, () -> sendBytes(QUESTION));
     }

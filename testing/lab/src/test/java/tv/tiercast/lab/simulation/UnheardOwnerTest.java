@@ -1,5 +1,6 @@
 package tv.tiercast.lab.simulation;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -10,7 +11,7 @@ import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
 
-/** The controllers stop hearing a site's owner, which still hears them. Then their leader is paused. */
+/** The controllers stop hearing a site's owner. */
 class UnheardOwnerTest {
     private static final String SCENARIO = """
             duration_s: 25
@@ -21,9 +22,23 @@ class UnheardOwnerTest {
     private Machine leader;
     private long takenOverMs = Long.MAX_VALUE;
 
+    @Test
+    void itHearsNoAnswerEitherAndSoIsSoonReplaced() {
+        play(false, Long.MAX_VALUE);
+
+        assertThat(takenOverMs).isBetween(400L, 700L);
+    }
+
+    /** Without the forwarder the standby hears no complaint, and only the controllers can judge. Their leader is paused. */
     @ParameterizedTest
     @ValueSource(longs = {3_000, 4_980})
     void theNewLeaderDoesNotStartTheWaitAgain(long pauseAfterMs) {
+        play(true, pauseAfterMs);
+
+        assertThat(takenOverMs).isBetween(2_500L, 5_500L);
+    }
+
+    private void play(boolean losesForwarder, long pauseAfterMs) {
         Simulation simulation = new Simulation(Plot.of(1, SCENARIO), HistoryStore.inMemory());
         World world = simulation.world();
         world.network().tapFrames((from, to, frame) -> {
@@ -34,10 +49,12 @@ class UnheardOwnerTest {
                 leader.pause();
                 leader = null;
             }
+            if (losesForwarder && sinceMs >= 0 && takenOverMs == Long.MAX_VALUE && from.name().equals("forwarder-0")) {
+                return null;
+            }
             return sinceMs >= 0 && from.name().equals("agent-0") && to.name().startsWith("controller") ? null : frame;
         });
         assertThat(simulation.run().problems()).isEmpty();
-        assertThat(takenOverMs).isBetween(2_500L, 5_500L);
     }
 
     private void watch(Machine controller, byte[] bytes, long sinceMs) {
