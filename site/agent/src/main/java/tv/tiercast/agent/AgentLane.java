@@ -339,6 +339,11 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         }
 
         @Override
+        public boolean onlyStandsBy() {
+            return guarded.stream().allMatch(each -> each.site().standsByALivingOwner());
+        }
+
+        @Override
         public void onTopology(Topology topology) {
             if (first) {
                 topologies.accept(topology);

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.protocol.SiteProtocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,8 @@ import tv.tiercast.protocol.site.ToSite;
 
 /** The agents that speak to this replica for one site, and what each has been sent. */
 final class AgentFeeds {
-    static final long RELAY_MS = 2000;
+    /** An idle owner's summaries renew it. */
+    static final long RELAY_MS = 3 * SiteProtocol.IDLE_SUMMARY_MS / 2;
     private static final int MAX_LINKS = 16;
 
     /** A grant with a ledger is repeated no faster than a link of 8 Mbit/s carries it. */

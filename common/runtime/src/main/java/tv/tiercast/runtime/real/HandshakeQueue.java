@@ -1,5 +1,6 @@
 package tv.tiercast.runtime.real;
 
+import java.util.function.LongSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -38,10 +39,12 @@ final class HandshakeQueue {
     }
 
     private final AtomicLong turns = new AtomicLong();
+    private final LongSupplier nowNanos;
     private final ThreadPoolExecutor threads;
 
     /** It takes at most half of the cores. */
-    HandshakeQueue(int cores) {
+    HandshakeQueue(int cores, LongSupplier nowNanos) {
+        this.nowNanos = nowNanos;
         int count = Math.max(1, cores / 2);
         threads = new ThreadPoolExecutor(
                 count,
@@ -55,12 +58,12 @@ final class HandshakeQueue {
 
     /** For the delegated tasks of one connection that has just been accepted. */
     Executor executorFor(Channel caller) {
-        long acceptedNanos = System.nanoTime();
+        long acceptedNanos = nowNanos.getAsLong();
         AtomicLong taken = new AtomicLong();
         return task -> {
             long turn = taken.getAndIncrement();
             threads.execute(new Turn(turn > 0 && turn < USUAL_TURNS, turns.getAndIncrement(), () -> {
-                if (turn == 0 && System.nanoTime() - acceptedNanos > LATEST_START_NANOS) {
+                if (turn == 0 && nowNanos.getAsLong() - acceptedNanos > LATEST_START_NANOS) {
                     caller.close();
                 } else if (caller.isOpen()) {
                     task.run();

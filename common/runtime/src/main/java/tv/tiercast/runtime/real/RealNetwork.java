@@ -70,7 +70,7 @@ final class RealNetwork implements Network {
     public Listener listen(Address address, Supplier<Loop> loops, LinkHandler handler) {
         Tls contexts = requireTls();
         Lobby strangers = lobby();
-        HandshakeQueue handshakes = new HandshakeQueue(Runtime.getRuntime().availableProcessors());
+        HandshakeQueue handshakes = new HandshakeQueue(Runtime.getRuntime().availableProcessors(), System::nanoTime);
         // A plain Bootstrap hands us each accepted channel, so that the caller can choose its loop.
         ChannelFuture bind = new Bootstrap()
                 .group(acceptLoop.get().netty())

@@ -236,7 +236,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         if (link == null) {
             return;
         }
-        boolean lags = owesCatalog || progress.isInDoubt(nowMs);
+        long patienceMs = SiteProtocol.ASK_MS + echoes.roundTrips().newestMs();
+        boolean lags = owesCatalog || progress.isInDoubt(patienceMs, nowMs);
         lagsSinceMs = lags ? Math.min(lagsSinceMs, nowMs) : ControllerEchoes.NEVER;
         if (nowMs - Math.max(progress.unansweredSinceMs(), clock.runningSinceMs(nowMs)) > UNANSWERED_MS) {
             link.abort();
@@ -244,7 +245,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             long gapMs = Math.min(LONGEST_LAGGING_GAP_MS, Math.max(SiteProtocol.ASK_MS, (nowMs - lagsSinceMs) / 4));
             linkAskAtMs = nowMs + clock.jitter(gapMs, 0.125);
             ask(true, nowMs);
-        } else if (nowMs - echoes.unansweredSinceMs() > SiteProtocol.ASK_MS) {
+        } else if (nowMs - echoes.unansweredSinceMs() > patienceMs) {
             askUnlessWithin(SiteProtocol.ASK_MS, nowMs); // so that its return is noticed
         }
     }

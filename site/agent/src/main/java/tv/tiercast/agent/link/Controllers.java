@@ -41,6 +41,9 @@ public final class Controllers {
 
         void onRoutesChanged();
 
+        /** Whether all the sites have other owners, which are alive. Those go first in a herd of callers. */
+        boolean onlyStandsBy();
+
         /** For each site, that of the cluster to which it belongs. */
         Stream<OptionalLong> foundings();
 
@@ -51,6 +54,7 @@ public final class Controllers {
     private static final long SEARCH_AFTER_MS = 3_000;
 
     private static final long LONGEST_REDIAL_MS = 1_000;
+    private static final long STANDBYS_LONGEST_REDIAL_MS = 3_000;
 
     record Fetched(CatalogNotice notice, NetworkConfig config) {}
 
@@ -355,7 +359,7 @@ public final class Controllers {
                         routes.apply(address),
                         loop,
                         SiteProtocol.DEAD_LINK_MS,
-                        () -> LONGEST_REDIAL_MS,
+                        () -> listener.onlyStandsBy() ? STANDBYS_LONGEST_REDIAL_MS : LONGEST_REDIAL_MS,
                         network.paced(link)));
         return link;
     }

@@ -56,8 +56,8 @@ final class LinkProgress {
     }
 
     /** Whether it should be asked on itself, which shows if it moves. */
-    boolean isInDoubt(long nowMs) {
-        return overtaken || nowMs - behindSinceMs > SiteProtocol.ASK_MS || lagMs(nowMs) > SiteProtocol.ASK_MS;
+    boolean isInDoubt(long patienceMs, long nowMs) {
+        return overtaken || nowMs - behindSinceMs > patienceMs || lagMs(nowMs) > patienceMs;
     }
 
     /** Whether the newest answer came ahead of frames that the controller has for us. */

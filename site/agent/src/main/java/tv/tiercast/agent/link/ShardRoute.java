@@ -16,6 +16,9 @@ public final class ShardRoute {
     /** Surveyed further ahead, a viewer that reports every second is at times left with a lone report. */
     private static final long HARMLESS_AHEAD_MS = 1_400;
 
+    /** A follower's way is worth its extra hop if the leader's takes this much more than twice as long. */
+    private static final long DETOUR_MS = 100;
+
     /** The way to the leader. Any change to it may have lost messages in either direction. */
     public record Route(ControllerLink link, boolean relay, long connection, long term, int leader) {}
 
@@ -135,7 +138,8 @@ public final class ShardRoute {
                 && !route.relay()
                 && route.link().equals(from)
                 && route.term() == said.getTerm()
-                && said.hasLeader();
+                && said.hasLeader()
+                && from.echoes.roundTrips().usualMs() <= DETOUR_MS;
     }
 
     /** Chooses the route again, and returns whether it changed. */
@@ -149,14 +153,15 @@ public final class ShardRoute {
             }
         }
         int leader = newest.hasLeader() ? newest.getLeader() : ControllerLink.UNKNOWN;
-        ControllerLink direct =
-                heard.stream().filter(link -> link.id == leader).findFirst().orElse(null);
+        List<ControllerLink> slow = heard.stream().filter(link -> isFarSlower(link, heard)).toList();
+        ControllerLink direct = heard.stream().filter(link -> link.id == leader && !slow.contains(link)).findFirst().orElse(null);
         heard.remove(direct);
         // One that has not heard of the newest term may be the leader that has just failed.
         long term = newest.getTerm();
         heard.sort(Comparator.comparing(
                         (ControllerLink link) -> link.presence(number).getTerm() < term)
-                .thenComparing(link -> !link.presence(number).getServed()));
+                .thenComparing(link -> !link.presence(number).getServed())
+.thenComparing(slow::contains));
         relays = heard;
         ControllerLink link = direct != null ? direct : relay(0);
         Route next = link == null ? null : new Route(link, direct == null, link.connection(), newest.getTerm(), leader);
@@ -166,6 +171,19 @@ public final class ShardRoute {
         route = next;
 
         return true;
+    }
+
+    /** One slow or one quick answer does not show that. */
+    private boolean isFarSlower(ControllerLink link, List<ControllerLink> others) {
+        RoundTrips own = link.echoes.roundTrips();
+        for (ControllerLink other : others) {
+            RoundTrips theirs = other.echoes.roundTrips();
+            if (other.presence(number).getServed()
+                    && Math.min(own.usualMs(), own.newestMs()) > DETOUR_MS + 2 * Math.max(theirs.usualMs(), theirs.newestMs())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private List<ControllerLink> heardReplicas() {

@@ -94,6 +94,11 @@ final class SyntheticLane {
         }
 
         @Override
+        public boolean onlyStandsBy() {
+            return !owns;
+        }
+
+        @Override
         public Stream<OptionalLong> foundings() {
             return Stream.empty();
         }
