@@ -24,6 +24,7 @@ public final class Redialer {
     private final Loop loop;
     private final LinkHandler handler;
     private final LongSupplier longestRetryMs;
+    private final double jitter;
     private final Loop.Timer silenceTimer;
     private @Nullable Link link;
 
@@ -37,17 +38,19 @@ public final class Redialer {
     private boolean closed;
 
     public Redialer(Network network, Address address, Loop loop, long silenceMs, LinkHandler handler) {
-        this(network, address, loop, silenceMs, () -> LONGEST_RETRY_MS, handler);
+        this(network, address, loop, silenceMs, () -> LONGEST_RETRY_MS, 0, handler);
     }
 
-    /** For a peer that has thousands of callers, which must back off further. */
+    /** For a peer that has thousands of callers, which must back off further, and shorten each wait by up to a share of it. */
     public Redialer(
             Network network,
             Address address,
             Loop loop,
             long silenceMs,
             LongSupplier longestRetryMs,
+            double jitter,
             LinkHandler handler) {
+        this.jitter = jitter;
         this.longestRetryMs = longestRetryMs;
         this.network = network;
         this.address = address;
@@ -92,7 +95,7 @@ public final class Redialer {
     private void retry() {
         dialling = true;
         retryMs = Math.min(longestRetryMs.getAsLong(), retryMs);
-        loop.schedule(Jitter.shorten(retryMs, 0.5, loop.nowNanos()), MILLISECONDS, this::dial);
+        loop.schedule(Jitter.shorten(retryMs, jitter, loop.nowNanos()), MILLISECONDS, this::dial);
         retryMs *= 2;
     }
 

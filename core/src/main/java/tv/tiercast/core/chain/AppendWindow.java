@@ -12,7 +12,9 @@ final class AppendWindow {
     /** So many go at once while answers are on time. Further ones are spread evenly over a round trip. */
     private static final int FREE_APPENDS = 3;
 
-    private static final long LONGEST_PATIENCE_MS = 1_000;
+    /** With its jitter, that is a second. */
+    private static final long LONGEST_PATIENCE_MS = 800;
+
     private static final int MOST_DOUBLINGS = 6;
 
     /** Sites that have missed the same answer repeat over this share of their patience, and not together. */

@@ -92,7 +92,7 @@ class AppenderTest {
         }
 
         for (int i = 0; i < gapsMs.size(); i++) {
-            long leastMs = Math.min(1_000, PATIENCE_MS << i);
+            long leastMs = Math.min(800, PATIENCE_MS << i);
             assertThat(gapsMs.get(i)).isBetween(leastMs, leastMs * 5 / 4);
         }
         assertThat(gapsMs.subList(6, 8)).doesNotHaveDuplicates();

@@ -1,5 +1,7 @@
 package tv.tiercast.agent;
 
+import java.util.stream.LongStream;
+import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
@@ -20,22 +22,26 @@ class RepeatedAppendsTest extends SiteThatPlans {
     }
 
     @Test
-    void eachGetsOneCopyHoweverOftenTheLeaderChanges() {
+    void aSmallOneIsRepeatedAboutOnceASecond() {
+        controllers.appends.clear();
+        rig.run(10_000);
+
+        assertThat(controllers.appends).hasSizeBetween(6, 13);
+    }
+
+    @Test
+    void aLargeOneGetsNoCopyBehindAnUnreadOneHoweverOftenTheLeaderChanges() {
+        growTailPastADatagram();
+
         for (int i = 0; i < 10; i++) {
             controllers.term++;
             rig.run(200);
         }
+        assertThat(controllers.appends).isEmpty();
 
-        assertThat(controllers.appends).hasSize(3);
-    }
-
-    @Test
-    void copiesGoAgainOnceTheyHaveBeenReadThoughLate() {
-        controllers.appends.clear();
-        controllers.echoedMs = controllers.siteNowMs() - 3_000;
+        controllers.echoedMs = controllers.siteNowMs();
         rig.run(5_000);
-
-        assertThat(controllers.appends).hasSize(3);
+        assertThat(controllers.appends).as("once that has been read").hasSize(1);
     }
 
     @Test
@@ -67,5 +73,15 @@ class RepeatedAppendsTest extends SiteThatPlans {
                     .isLessThanOrEqualTo(1_250L * ms);
         }
         assertThat(controllers.appends).hasSizeGreaterThan(1);
+    }
+
+    private void growTailPastADatagram() {
+        controllers.echoedMs = 0;
+        rig.run(1_000);
+        LongStream.range(100, 140).forEach(id -> rig.player(id).ask(5));
+        rig.await("a large append", 20_000, () -> Iterables.getLast(controllers.appends).getSerializedSize() > 1_200);
+        controllers.echoedMs = controllers.siteNowMs() - 100;
+        rig.run(2_000);
+        controllers.appends.clear();
     }
 }

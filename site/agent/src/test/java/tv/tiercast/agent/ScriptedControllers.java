@@ -123,7 +123,6 @@ final class ScriptedControllers {
 
     long announcedCommitMs;
     long clockAheadMs;
-    boolean busy;
     boolean served = true;
     boolean grantsClaims = true;
     boolean settlesRequests = true;
@@ -507,7 +506,6 @@ final class ScriptedControllers {
                                 .setTerm(term)
                                 .setLeader(leader)
                                 .setCommitMs(announcedCommitMs)
-                                .setBusy(busy)
                                 .setServed(served)));
         if (echoes) {
             frame.getEchoBuilder()

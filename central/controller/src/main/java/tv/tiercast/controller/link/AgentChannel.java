@@ -12,7 +12,9 @@ final class AgentChannel {
 
     volatile @Nullable Way way;
 
+    // As the agent has last said.
     volatile boolean wantsKeys;
+    volatile boolean isLossy;
 
     boolean hasAddress() {
         return way != null;

@@ -74,6 +74,7 @@ final class AgentFrames {
             if (byDatagram || parsed.getHearsNoDatagrams()) {
                 agent.hearsNoDatagrams = parsed.getHearsNoDatagrams();
             }
+            agent.channel.isLossy = byDatagram ? parsed.getLosesDatagrams() : agent.channel.isLossy;
             if (parsed.getWantsDatagramKeys()) {
                 agent.channel.wantsKeys = true;
             }

@@ -140,7 +140,7 @@ final class ChannelPort {
         if (frames.onFrame(sender.agent, opened.frame(), true)) {
             sender.unpaid.refund(1);
         }
-        if (sender.agent.hearsNoDatagrams) {
+        if (sender.agent.channel.isLossy) {
             lossy.add(sender.agent);
         }
     }

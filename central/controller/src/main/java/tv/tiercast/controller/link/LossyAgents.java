@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import tv.tiercast.runtime.Loop;
 
 /**
- * The agents that have lately missed answers. Their questions back off, and the next revision may be the very cut that would
+ * The agents that have lately lost answers. Their questions back off, and the next revision may be the very cut that would
  * end their loss, so it is repeated to them unasked.
  */
 final class LossyAgents {
@@ -16,7 +16,7 @@ final class LossyAgents {
     /** Several times the longest gap between an agent's questions. */
     private static final long REMEMBERED_MS = 5_000;
 
-    /** All agents miss answers if this controller's own network is full, which repeats must not fill further. */
+    /** All agents lose answers if this controller's own network is full, which repeats must not fill further. */
     private static final int MOST_AT_A_TIME = 100;
 
     private final Loop loop;

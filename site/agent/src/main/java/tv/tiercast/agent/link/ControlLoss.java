@@ -8,6 +8,8 @@ final class ControlLoss {
     /** Of the last 32 datagrams. A loss of 5% all but never has so many follow a gap, and one of 40% mostly does. */
     private static final int MANY_GAPS = 12;
 
+    private static final int SOME_GAPS = 3;
+
     /** The alarm can be sent only once the link works again, and somebody should then have time to see it. */
     private static final long SHOWN_MS = 600_000;
 
@@ -20,6 +22,11 @@ final class ControlLoss {
         if (Integer.bitCount(gaps) >= MANY_GAPS) {
             shownUntilMs = nowMs + SHOWN_MS;
         }
+    }
+
+    /** Whether several of the last 16 have followed a gap. A controller that is only slow leaves none. */
+    boolean isUnderWay() {
+        return Integer.bitCount(gaps & 0xFFFF) >= SOME_GAPS;
     }
 
     boolean hasBeenHeavy(long nowMs) {

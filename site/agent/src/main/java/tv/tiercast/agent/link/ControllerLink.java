@@ -160,7 +160,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         }
         boolean inDoubt = path.isInDoubt();
         byte[] bytes =
-                frame.setNowMs(nowMs).setHearsNoDatagrams(inDoubt).build().toByteArray();
+                frame.setNowMs(nowMs).setHearsNoDatagrams(inDoubt).setLosesDatagrams(path.isLossy()).build().toByteArray();
         if (!onLink) {
             path.send(bytes);
         }
@@ -219,6 +219,11 @@ public final class ControllerLink extends BatchedLink<FromSite> {
                 && (progress.isOvertaken() || (!backlog.isEmpty() && backlog.element() <= sentMs))
                 && progress.lagMs(clock.nowMs())
                         <= Math.min(SiteProtocol.CUT_OFF_MS, STALL_MS + 2 * Math.max(0, heardMs() - sentMs));
+    }
+
+    /** Whether the controller is behind with this link, and has yet to read what it carried at this time. */
+    public boolean stillHolds(long sentMs) {
+        return isLinked() && sentMs >= openedMs && !progress.hasRead(sentMs) && progress.lagMs(clock.nowMs()) > STALL_MS;
     }
 
     /** The frame that is being read was sent no earlier than this. */

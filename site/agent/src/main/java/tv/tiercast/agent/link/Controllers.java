@@ -356,6 +356,7 @@ public final class Controllers {
                         loop,
                         SiteProtocol.DEAD_LINK_MS,
                         () -> LONGEST_REDIAL_MS,
+                        0.5,
                         network.paced(link)));
         return link;
     }

@@ -14,10 +14,11 @@ import tv.tiercast.runtime.SealedChannel;
  * silence puts the path in doubt. The keys outlive the link that brought them.
  */
 final class DatagramPath {
-    /** A silence is doubted once it is so much longer than twice the last. That leaves time to renew a lease by the link. */
+    /** A silence is doubted once it is so much longer than twice the recent longest. That leaves time to renew a lease by the link,
+     * and spares a controller that is only slow the copies. */
     private static final long DOUBT_MS = 100;
 
-    private static final long LONGEST_USUAL_WAIT_MS = 400;
+    private static final long LONGEST_USUAL_WAIT_MS = 1_000;
 
     /** A NAT that changes our address with each datagram must not set off an endless exchange of cookies. */
     private static final long COOKIES_EVERY_MS = 50;
@@ -40,7 +41,7 @@ final class DatagramPath {
     private long cookieMs;
     private boolean hasPassed;
     private long unansweredSinceMs = NEVER;
-    private long lastWaitMs;
+    private long longestWaitMs;
     private boolean sentSinceLinkSpoke;
     private int missed;
 
@@ -95,7 +96,12 @@ final class DatagramPath {
 
     /** Whether what is posted should take the link too. */
     boolean isInDoubt() {
-        return !hasPassed || ofFormerLink || silentForMs() > DOUBT_MS + 2 * lastWaitMs;
+        return !hasPassed || ofFormerLink || silentForMs() > DOUBT_MS + 2 * longestWaitMs;
+    }
+
+    /** See {@link ControlLoss#isUnderWay}. */
+    boolean isLossy() {
+        return loss.isUnderWay();
     }
 
     void onLinkSpoke() {
@@ -135,7 +141,7 @@ final class DatagramPath {
         }
         hasPassed = true;
         missed = 0;
-        lastWaitMs = unansweredSinceMs == NEVER ? lastWaitMs : Math.min(LONGEST_USUAL_WAIT_MS, silentForMs());
+        longestWaitMs = Math.max(longestWaitMs * 3 / 4, Math.min(LONGEST_USUAL_WAIT_MS, silentForMs()));
         unansweredSinceMs = NEVER;
         return opened.frame().length == 0 ? null : opened.frame();
     }

@@ -65,6 +65,10 @@ final class LinkProgress {
         return overtaken;
     }
 
+    boolean hasRead(long sentMs) {
+        return readMs >= sentMs;
+    }
+
     /** For how long the controller has not said that it reads what it is sent. */
     long lagMs(long nowMs) {
         return expectedMs > readMs ? nowMs - Math.max(readMs, expectingSinceMs) : 0;

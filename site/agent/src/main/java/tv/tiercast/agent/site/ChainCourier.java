@@ -84,7 +84,7 @@ public final class ChainCourier {
             detour.post(message);
         } else if (small && (carriage == Carriage.POSTED || !way.link().hasRoom())) {
             way.link().post(message);
-        } else if (!(repeat && lastWhole != null && lastWhole.isUnderWay())) {
+        } else if (!(repeat && lastWhole != null && (lastWhole.isUnderWay() || isUnreadBy(way)))) {
             ControllerLink link = linkedFor(way);
             lastWhole = carriage == Carriage.FOLLOWING ? lastWhole : new Sending(link, message.getNowMs());
             link.send(link.equals(way.link()) ? message : unbuilt.setRelay(true).build());
@@ -97,6 +97,11 @@ public final class ChainCourier {
         long lastMs = appendedMs;
         appendedMs = nowMs;
         return repeats % 2 == 1 ? shard.get().detour(lastMs, repeats / 2, nowMs) : null;
+    }
+
+    /** A copy behind an unread one could only add to the work of a controller that is behind. */
+    private boolean isUnreadBy(ShardRoute.Route way) {
+        return lastWhole != null && lastWhole.link.equals(way.link()) && lastWhole.link.stillHolds(lastWhole.atMs);
     }
 
     /** The leader may be in reach of datagrams alone. */
