@@ -94,8 +94,9 @@ class SealedDatagramsTest {
         home.send(first.seal(home.cookie, append(1)));
 
         assertThat(home.messages).hasSize(1);
-        assertThat(first.messages).singleElement().satisfies(error -> assertThat(error.getError())
-                .contains("outside this agent's certificate"));
+        assertThat(first.messages)
+                .singleElement()
+                .satisfies(error -> assertThat(error.getError()).contains("outside this agent's certificate"));
     }
 
     @Test
@@ -259,9 +260,9 @@ class SealedDatagramsTest {
             bytes += length;
             SealedChannel.Opened opened = inUse.open(data, length);
             if (opened != null) {
- cookie = opened.cookie() != 0 ? opened.cookie() : cookie;
-            messages.addAll(answersIn(LinkedAgent.parse(opened.frame())));
-}
+                cookie = opened.cookie() != 0 ? opened.cookie() : cookie;
+                messages.addAll(answersIn(LinkedAgent.parse(opened.frame())));
+            }
         }
     }
 }

@@ -1,15 +1,15 @@
 package tv.tiercast.runtime;
 
-import java.util.List;
-import tv.tiercast.runtime.keys.Revocation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.runtime.keys.Revocation;
 
 class LinkGuardTest {
     private static final Instant NOW = Instant.ofEpochSecond(1_000_000);

@@ -46,7 +46,12 @@ final class AppendWindow {
         return ++repeats;
     }
 
-    /** The controllers have taken something, or there is a new way to them. */
+    /** Leaders that change again and again are most likely overloaded. */
+    void onNewRoute() {
+        repeats = Math.min(repeats, MOST_DOUBLINGS) / 2;
+    }
+
+    /** The controllers have taken something. */
     void onProgress() {
         repeats = 0;
     }

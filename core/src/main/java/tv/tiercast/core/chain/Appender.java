@@ -197,7 +197,7 @@ final class Appender {
         long nowMs = world.nowMs();
         if (rerouted) {
             rerouted = false;
-            window.onProgress();
+            window.onNewRoute();
             send(true, false);
         } else if (nowMs >= repeatMs) {
             send(true, window.onRepeat() % LINKED_REPEATS_ONE_IN == 0);

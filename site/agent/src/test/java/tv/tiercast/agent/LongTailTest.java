@@ -19,7 +19,7 @@ class LongTailTest extends SiteThatPlans {
         }
 
         assertThat(askers).allMatch(asker -> asker.settled.getOutcome() == Answer.Outcome.ADMITTED);
-        assertThat(controllers.appends).hasSizeLessThan(30);
+        assertThat(controllers.appends).as("in 5 s, with five new leaders").hasSizeLessThan(40);
     }
 
     @Test

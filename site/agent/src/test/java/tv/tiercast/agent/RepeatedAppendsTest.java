@@ -1,10 +1,10 @@
 package tv.tiercast.agent;
 
-import java.util.stream.LongStream;
-import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
+import com.google.common.collect.Iterables;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.chain.SiteAppend;
@@ -79,7 +79,10 @@ class RepeatedAppendsTest extends SiteThatPlans {
         controllers.echoedMs = 0;
         rig.run(1_000);
         LongStream.range(100, 140).forEach(id -> rig.player(id).ask(5));
-        rig.await("a large append", 20_000, () -> Iterables.getLast(controllers.appends).getSerializedSize() > 1_200);
+        rig.await(
+                "a large append",
+                20_000,
+                () -> Iterables.getLast(controllers.appends).getSerializedSize() > 1_200);
         controllers.echoedMs = controllers.siteNowMs() - 100;
         rig.run(2_000);
         controllers.appends.clear();

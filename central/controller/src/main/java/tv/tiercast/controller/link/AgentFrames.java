@@ -1,11 +1,11 @@
 package tv.tiercast.controller.link;
 
-import java.util.Collection;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import tv.tiercast.controller.node.ClusterView;

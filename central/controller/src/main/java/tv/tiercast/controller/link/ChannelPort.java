@@ -1,6 +1,5 @@
 package tv.tiercast.controller.link;
 
-import tv.tiercast.controller.node.NodeContext;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -16,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.Counter;
-import tv.tiercast.controller.node.Counters;
+import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.DatagramKeys;
 import tv.tiercast.runtime.Address;

@@ -163,8 +163,11 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             frame.setWantsDatagramKeys(true);
         }
         boolean inDoubt = path.isInDoubt();
-        byte[] bytes =
-                frame.setNowMs(nowMs).setHearsNoDatagrams(inDoubt).setLosesDatagrams(path.isLossy()).build().toByteArray();
+        byte[] bytes = frame.setNowMs(nowMs)
+                .setHearsNoDatagrams(inDoubt)
+                .setLosesDatagrams(path.isLossy())
+                .build()
+                .toByteArray();
         if (!onLink) {
             path.send(bytes);
         }
@@ -227,7 +230,10 @@ public final class ControllerLink extends BatchedLink<FromSite> {
 
     /** Whether the controller is behind with this link, and has yet to read what it carried at this time. */
     public boolean stillHolds(long sentMs) {
-        return isLinked() && sentMs >= openedMs && !progress.hasRead(sentMs) && progress.lagMs(clock.nowMs()) > STALL_MS;
+        return isLinked()
+                && sentMs >= openedMs
+                && !progress.hasRead(sentMs)
+                && progress.lagMs(clock.nowMs()) > STALL_MS;
     }
 
     /** The frame that is being read was sent no earlier than this. */

@@ -145,7 +145,7 @@ public final class ShardContact {
      */
     boolean isSilentAlone(ControllerLink replica) {
         return leaseRenewedMs() > replica.echoes.unansweredSinceMs()
- && replica.echoes.isSilentBetween(lullEndedMs, clock.nowMs());
+                && replica.echoes.isSilentBetween(lullEndedMs, clock.nowMs());
     }
 
     /** Whether none has said in time that the shard is served, or we have not asked in time. */

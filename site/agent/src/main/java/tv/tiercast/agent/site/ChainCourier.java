@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import com.google.common.primitives.Longs;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.link.ControllerLink;
@@ -11,6 +12,7 @@ import tv.tiercast.protocol.site.FromSite;
 /** Carries a site's claims and appends to its shard's leader. No copy goes while a thin path is still carrying the last. */
 public final class ChainCourier {
     private static final long LEAST_PATIENCE_MS = 20;
+    private static final long LONGEST_PATIENCE_MS = 800;
 
     /** No opening is repeated faster than a shrunken link of 5 Mbit/s carries it. */
     private static final int BYTES_PER_MS = 625;
@@ -48,7 +50,8 @@ public final class ChainCourier {
     }
 
     public long patienceMs(int bytes) {
-        return Math.max(LEAST_PATIENCE_MS, shard.get().storingMs() * 3 / 2) + bytes / BYTES_PER_MS;
+        return Longs.constrainToRange(shard.get().storingMs() * 3 / 2, LEAST_PATIENCE_MS, LONGEST_PATIENCE_MS)
+                + bytes / BYTES_PER_MS;
     }
 
     /** Every other one goes through a relay. */
