@@ -32,7 +32,7 @@ final class OutputPids {
 
     private record Meaning(String codec, String language, int sentOn) {
         Meaning(ProgramTrack track) {
-            this(track.codec(), track.language(), track.pid());
+            this(track.coding(), track.language(), track.pid());
         }
 
         boolean hasPidOf(Meaning other) {

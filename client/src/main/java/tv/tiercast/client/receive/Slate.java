@@ -94,10 +94,15 @@ public final class Slate {
         }
     }
 
-    /** A guess at the program of a tier of which only the catalog's codec is known. MPEG-2 mostly comes with MPEG audio. */
-    public TsProgram programIn(String codec) {
+    /**
+     * A guess at the program of a tier of which only the catalog's codecs are known.
+     *
+     * @param soundCodec empty if it is not stated. MPEG-2 then gets MPEG audio, with which it mostly comes.
+     */
+    public TsProgram programIn(String codec, String soundCodec) {
+        String sound = !soundCodec.isEmpty() ? soundCodec : codec.equals("mpeg2") ? "mp2" : codec;
         List<ProgramTrack> tracks = ownProgram.tracks().stream()
-                .map(own -> ProgramTrack.inCodec(own.isSound() && codec.equals("mpeg2") ? "mp2" : codec, own.pid())
+                .map(own -> ProgramTrack.inCodec(own.isSound() ? sound : codec, own.pid())
                         .filter(named -> named.isVideo() == own.isVideo())
                         .orElse(own))
                 .toList();

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,11 +52,11 @@ public record TsProgram(
         return lead.isVideo();
     }
 
-    /** Whether a tier that has this codec in the catalog could be such a program. */
-    public boolean mayBeIn(String codec) {
-        return ProgramTrack.inCodec(codec, 0)
-                .map(named -> tracks.stream().anyMatch(track -> track.coding().equals(named.coding())))
-                .orElse(true);
+    /** Whether a tier that has these codecs in the catalog could be such a program. */
+    public boolean mayBeIn(String... codecs) {
+        return Stream.of(codecs)
+                .flatMap(codec -> ProgramTrack.inCodec(codec, 0).stream())
+                .allMatch(named -> tracks.stream().anyMatch(track -> track.coding().equals(named.coding())));
     }
 
     /** Itself if it has no sound. */

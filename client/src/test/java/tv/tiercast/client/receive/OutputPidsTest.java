@@ -69,6 +69,14 @@ class OutputPidsTest {
                 .containsExactly(0x103, 0x101);
     }
 
+    /** A first slate lists AC-3 as ATSC does, whichever way its channel will. */
+    @Test
+    void oneCodecKeepsItsPidHoweverItIsListed() {
+        adopt(Change.CHANNEL, VIDEO, track(AC3, 0x101, ""));
+
+        assertThat(adopt(Change.TIER, VIDEO, track(0x06, 0x200, "6a0100"))).containsExactly(0x100, 0x101);
+    }
+
     @Test
     void aLooseTableNeverLandsOnATracksPid() {
         adopt(Change.CHANNEL, VIDEO);

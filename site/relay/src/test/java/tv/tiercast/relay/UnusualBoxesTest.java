@@ -378,6 +378,20 @@ class UnusualBoxesTest {
         assertThat(refusedProgram()).isEqualTo(admittedProgram());
     }
 
+    /** The other channels that arrive have that picture's codec, and another sound. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ac3", "eac3", "mp2"})
+    void andTheCatalogsSound(String sound) {
+        rig.guide.putChannels(
+                MPEG2_CHANNEL,
+                ChannelGuide.Entry.newBuilder().setCodec("h264").setSoundCodec(sound).build());
+        rig.run(1_000);
+        TsProgram slate = refusedProgram();
+
+        assertThat(slate.mayBeIn("h264", sound)).isTrue();
+        assertThat(slate.mayBeIn("aac")).isFalse();
+    }
+
     @Test
     void orElseTheCodecsThatTheChannelTurnsOutToHave() {
         TsProgram slate = refusedProgram();

@@ -15,7 +15,7 @@ import tv.tiercast.runtime.BadInputException;
 /** A tier as it is written in a network file or a catalog. */
 public final class TierFields {
     public static final List<String> NAMES =
-            List.of("kbps", "height", "fps", "codec", "width", "interlaced", "hdr", "address", "track_kbps");
+            List.of("kbps", "height", "fps", "codec", "width", "interlaced", "hdr", "sound_codec", "address", "track_kbps");
     public static final List<String> HDR_KINDS = List.of("pq", "hlg", "dolby-vision");
     public static final int MAX_TRACK_RATES = 4;
     public static final int MAX_WIDTH = 2 * Ladder.MAX_LINES;
@@ -52,7 +52,17 @@ public final class TierFields {
                                 : usualFps.getAsDouble())
                 .setWidth(fields.has("width") ? fields.integer("width", 1, MAX_WIDTH) : 0)
                 .setInterlaced(fields.bool("interlaced", false))
-                .setHdr(fields.has("hdr") ? fields.parse("hdr", TierFields::hdr) : "");
+                .setHdr(fields.has("hdr") ? fields.parse("hdr", TierFields::hdr) : "")
+                .setSoundCodec(fields.has("sound_codec") ? fields.parse("sound_codec", TierFields::soundCodec) : "");
+    }
+
+    private static String soundCodec(String text) {
+        String codec = Codec.spelling(text);
+        if (!isSound(codec)) {
+            throw new BadInputException(
+                    "sound_codec must be a codec of sound, such as aac, mp2, ac3 or eac3, not " + Written.quoted(text));
+        }
+        return codec;
     }
 
     private static List<Integer> trackRates(String text) {

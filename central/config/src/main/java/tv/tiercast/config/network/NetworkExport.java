@@ -118,6 +118,7 @@ public final class NetworkExport {
         putUnless(false, fields, "interlaced", tier.getInterlaced());
         putUnless("", fields, "hdr", tier.getHdr());
         fields.put("codec", tier.getCodec());
+        putUnless("", fields, "sound_codec", tier.getSoundCodec());
         if (!tier.getInvented()) {
             fields.put("address", GroupAddress.of(tier).toString());
         }

@@ -31,15 +31,15 @@ public final class ChannelSlates {
         return entryOf(channel).getRadio();
     }
 
-    /** As it was last seen. Or else that of another channel in its codec, since an operator's channels are mostly alike. */
+    /** As it was last seen. Or else that of another channel in its codecs, since an operator's channels are mostly alike. */
     TsProgram likelyProgram(int channel) {
         ChannelGuide.Entry entry = entryOf(channel);
         Map<Long, TsProgram> seen = tiers.programs();
         return Stream.concat(
                         entry.getAddressesList().stream().flatMap(address -> Stream.ofNullable(seen.get(address))),
-                        seen.values().stream().filter(other -> other.hasPictures() && other.mayBeIn(entry.getCodec())))
+                        seen.values().stream().filter(other -> other.hasPictures() && other.mayBeIn(entry.getCodec(), entry.getSoundCodec())))
                 .findFirst()
-                .orElseGet(() -> loop().programIn(entry.getCodec()));
+                .orElseGet(() -> loop().programIn(entry.getCodec(), entry.getSoundCodec()));
     }
 
     private ChannelGuide.Entry entryOf(int channel) {
