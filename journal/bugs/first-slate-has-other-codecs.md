@@ -20,3 +20,5 @@
 | No sound at all | Has none | Has none |
 
 **No slate can do it.** Two sites that differ only in the sound of a channel which neither has had room to receive send the same slate, and ffmpeg picks its one decoder from that. What remains are new features: a field for the sound in the catalog, or transcoding in the relay.
+
+**The field.** A tier may now state `sound_codec`, and the first slate takes it. The slate lists AC-3 as ATSC does, and a DVB channel's would have gone to another PID, so `OutputPids` now counts both listings as one codec. The tests are `UnusualBoxesTest.andTheCatalogsSound` and `OutputPidsTest.oneCodecKeepsItsPidHoweverItIsListed`. The script, whose catalog states no sound, still shows its bug. A manifest's own word on its sound is not used.

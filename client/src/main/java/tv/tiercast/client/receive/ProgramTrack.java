@@ -34,8 +34,8 @@ record ProgramTrack(int type, int pid, ByteBuffer descriptors) {
     private static final int SUBTITLES = 0x59;
 
     private static final Map<String, Integer> TYPES_BY_NAME = Map.of(
-            "h264", 0x1B, "hevc", 0x24, "mpeg2", 0x02, "aac", 0x0F, "he-aac", 0x0F, "mp2", 0x03, "mp3", 0x03, "ac3", 0x81, "eac3",
-            0x87);
+            "h264", 0x1B, "hevc", 0x24, "mpeg2", 0x02, "aac", 0x0F, "he-aac", 0x0F, "mp2", 0x03, "mp3", 0x03, "ac3",
+            0x81, "eac3", 0x87);
 
     /** By the catalog's name for a codec. Empty if the slate has no such codec. */
     static Optional<ProgramTrack> inCodec(String name, int pid) {

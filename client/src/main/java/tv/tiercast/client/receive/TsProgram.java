@@ -56,7 +56,8 @@ public record TsProgram(
     public boolean mayBeIn(String... codecs) {
         return Stream.of(codecs)
                 .flatMap(codec -> ProgramTrack.inCodec(codec, 0).stream())
-                .allMatch(named -> tracks.stream().anyMatch(track -> track.coding().equals(named.coding())));
+                .allMatch(named ->
+                        tracks.stream().anyMatch(track -> track.coding().equals(named.coding())));
     }
 
     /** Itself if it has no sound. */

@@ -79,7 +79,8 @@ final class CatalogKeeper {
                     .sorted(Comparator.comparingInt(TierConfig::getKbps))
                     .forEach(tier -> entry.setTopKbps(tier.getKbps())
                             .setCodec(entry.getCodec().isEmpty() ? tier.getCodec() : entry.getCodec())
-                            .setSoundCodec(entry.getSoundCodec().isEmpty() ? tier.getSoundCodec() : entry.getSoundCodec())
+                            .setSoundCodec(
+                                    entry.getSoundCodec().isEmpty() ? tier.getSoundCodec() : entry.getSoundCodec())
                             .addAddresses(tier.getAddress()));
             read.putChannels(channel.getNumber(), entry.build());
         }

@@ -254,7 +254,8 @@ class SiteRelaysTest {
                 .setNumber(5)
                 .setName("News")
                 .addTiersBuilder()
-                .setKbps(900).setSoundCodec("ac3");
+                .setKbps(900)
+                .setSoundCodec("ac3");
         agent.giveCatalog(network.build());
         agent.open(0);
         ForwarderCall.Builder call = ForwarderCall.newBuilder()
@@ -263,7 +264,7 @@ class SiteRelaysTest {
         first.call(0, call);
         assertThat(ordersOf(first).getGuide().getChannelsOrThrow(5))
                 .matches(channel -> channel.getName().equals("News") && channel.getTopKbps() == 900)
-.matches(channel -> channel.getSoundCodec().equals("ac3"));
+                .matches(channel -> channel.getSoundCodec().equals("ac3"));
         first.call(0, call);
         assertThat(ordersOf(first).hasGuide()).isFalse();
         rig.world.runFor(ofSeconds(7));

@@ -205,7 +205,9 @@ final class RelayRig {
     private void broadcast(int channel, Loop loop) {
         PacedPlayer encoder = new PacedPlayer(channel);
         encoder.showSlate(
-                Slate.builtIn(), channel == MPEG2_CHANNEL ? Slate.builtIn().programIn("mpeg2", "") : null, world.nowMs());
+                Slate.builtIn(),
+                channel == MPEG2_CHANNEL ? Slate.builtIn().programIn("mpeg2", "") : null,
+                world.nowMs());
         byte[] data = new byte[100 * TsPackets.BYTES];
         loop.every(10, MILLISECONDS, () -> {
             int length = encoder.take(data, world.nowMs());

@@ -384,7 +384,10 @@ class UnusualBoxesTest {
     void andTheCatalogsSound(String sound) {
         rig.guide.putChannels(
                 MPEG2_CHANNEL,
-                ChannelGuide.Entry.newBuilder().setCodec("h264").setSoundCodec(sound).build());
+                ChannelGuide.Entry.newBuilder()
+                        .setCodec("h264")
+                        .setSoundCodec(sound)
+                        .build());
         rig.run(1_000);
         TsProgram slate = refusedProgram();
 

@@ -14,8 +14,8 @@ import tv.tiercast.runtime.BadInputException;
 
 /** A tier as it is written in a network file or a catalog. */
 public final class TierFields {
-    public static final List<String> NAMES =
-            List.of("kbps", "height", "fps", "codec", "width", "interlaced", "hdr", "sound_codec", "address", "track_kbps");
+    public static final List<String> NAMES = List.of(
+            "kbps", "height", "fps", "codec", "width", "interlaced", "hdr", "sound_codec", "address", "track_kbps");
     public static final List<String> HDR_KINDS = List.of("pq", "hlg", "dolby-vision");
     public static final int MAX_TRACK_RATES = 4;
     public static final int MAX_WIDTH = 2 * Ladder.MAX_LINES;

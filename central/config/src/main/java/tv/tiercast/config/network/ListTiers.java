@@ -65,7 +65,17 @@ final class ListTiers {
     ListTiers(List<YamlValue> tiers, List<String> devices) {
         for (YamlValue written : tiers) {
             YamlMap rule = written.map()
-                    .allow("match", "kbps", "height", "fps", "codec", "width", "interlaced", "hdr", "sound_codec", "scores");
+                    .allow(
+                            "match",
+                            "kbps",
+                            "height",
+                            "fps",
+                            "codec",
+                            "width",
+                            "interlaced",
+                            "hdr",
+                            "sound_codec",
+                            "scores");
             String letters = Words.of(rule.text("match", "")).letters();
             if (rule.has("match") && letters.isEmpty()) {
                 throw written.error("'match' needs a letter or a digit");

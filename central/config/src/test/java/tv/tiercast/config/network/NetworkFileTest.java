@@ -38,12 +38,16 @@ class NetworkFileTest extends NetworkFolder {
 
     @Test
     void aTierMayStateItsSound() {
-        String channel = SITE
-                + "channels: [{number: 1, name: a, tiers: [{kbps: 900, height: 540, fps: 25, codec: h264, %s}]}]";
+        String channel =
+                SITE + "channels: [{number: 1, name: a, tiers: [{kbps: 900, height: 540, fps: 25, codec: h264, %s}]}]";
         NetworkConfig network = read(channel.formatted("sound_codec: AC3"));
 
         assertThat(network.getChannels(0).getTiers(0).getSoundCodec()).isEqualTo("ac3");
-        assertThat(read(NetworkExport.toYaml(network)).getChannels(0).getTiers(0).getSoundCodec()).isEqualTo("ac3");
+        assertThat(read(NetworkExport.toYaml(network))
+                        .getChannels(0)
+                        .getTiers(0)
+                        .getSoundCodec())
+                .isEqualTo("ac3");
         refused(channel.formatted("sound_codec: stereo"), "not 'stereo'");
     }
 

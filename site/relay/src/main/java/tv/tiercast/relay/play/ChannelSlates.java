@@ -37,7 +37,9 @@ public final class ChannelSlates {
         Map<Long, TsProgram> seen = tiers.programs();
         return Stream.concat(
                         entry.getAddressesList().stream().flatMap(address -> Stream.ofNullable(seen.get(address))),
-                        seen.values().stream().filter(other -> other.hasPictures() && other.mayBeIn(entry.getCodec(), entry.getSoundCodec())))
+                        seen.values().stream()
+                                .filter(other ->
+                                        other.hasPictures() && other.mayBeIn(entry.getCodec(), entry.getSoundCodec())))
                 .findFirst()
                 .orElseGet(() -> loop().programIn(entry.getCodec(), entry.getSoundCodec()));
     }
