@@ -10,6 +10,8 @@
 
 **What stays.** `ClusterClock.isBorneOut` ignores readings that were taken before the wall clock ran ahead of the monotonic one, so no ticket is dated from before a sleep. `ClusterClockTest.afterASleepItVouchesForNoTimeFromBeforeIt` was seen to fail without that.
 
-**Still open.** Both cases of budgets are expected failures in `ClusterClockTest`, on simulated time. They replace the fix's test on real time, which demanded the refusal.
+**What was left open.** Both cases of budgets became expected failures in `ClusterClockTest`, on simulated time. They replace the fix's test on real time, which demanded the refusal.
 
 **Left to try.** Take the call, and have the leader date it anew once the time is known, or end it by its own monotonic clock.
+
+**The sleep, mended.** `ClusterClock.latestMs` now adds the wall clock's leap over the monotonic one until another controller is heard, and then takes the later time that this clock and one other show. No call waits. The price is that a clock which is set ahead looks the same until that next reading, a second at most while the controller is in touch, so a budget made then lasts too long. That is the safe error, and is an expected failure beside `soDoesOneThatBeginsJustAfterASleep`. Having the leader wait for the reading would have delayed a cut.

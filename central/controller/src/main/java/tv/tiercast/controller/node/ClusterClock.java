@@ -54,6 +54,9 @@ public final class ClusterClock {
     /** The same, as another controller has kept it. It stands in until this one has seen the clocks agree. */
     private OptionalLong toldOffsetMs = OptionalLong.empty();
 
+    /** This clock less the monotonic one, at the last reading. */
+    private long leadWhenHeardMs;
+
     public ClusterClock(LongSupplier wallMs, LongSupplier monotonicMs) {
         this.wallMs = wallMs;
         this.monotonicMs = monotonicMs;
@@ -64,6 +67,7 @@ public final class ClusterClock {
         Reading before = readings.get(controller);
         boolean settled = before != null && before.isBorneOutBy(theirWallMs, nowMs);
         readings.put(controller, new Reading(theirWallMs, nowMs, wallMs.getAsLong(), settled));
+        leadWhenHeardMs = wallMs.getAsLong() - nowMs;
         if (settled) {
             settledOffsetMs = OptionalLong.of(highestMs() - nowMs);
             agreedOffsetMs = isAgreed() ? settledOffsetMs : agreedOffsetMs;
@@ -142,9 +146,23 @@ public final class ClusterClock {
         return times.length == 2 && keptMs - secondMs > TOLERANCE_MS ? keptMs : secondMs;
     }
 
-    /** The time from which a duration counts. Only if none was ever agreed is it the fastest clock's, so as to end nothing early. */
+    /**
+     * The time from which a duration counts, which errs so as to end nothing early. If none was ever agreed, it is the fastest
+     * clock's. The agreed one stands still in a sleep, so it gives way to this clock and one other, and to this clock's leap
+     * until another is heard.
+     */
     public synchronized long latestMs() {
-        return keptOffsetMs().isPresent() ? commonMs() : highestMs();
+        if (keptOffsetMs().isEmpty()) {
+            return highestMs();
+        }
+        long ownMs = wallMs.getAsLong();
+        long nowMs = monotonicMs.getAsLong();
+        long leapMs = ownMs - nowMs - leadWhenHeardMs;
+        long[] all = times();
+        long secondedMs = all.length < 2 ? Long.MIN_VALUE : Math.min(ownMs, all[all.length - 2]);
+        long commonMs = commonMs();
+        long laterMs = Math.max(commonMs + leapMs, secondedMs);
+        return laterMs - commonMs > SLACK_MS ? laterMs : commonMs;
     }
 
     /** Only settled readings may outvote a clock. */

@@ -213,9 +213,29 @@ class ClusterClockTest {
         sleptMs[0] = 60_000;
         nowMs += 60_000;
 
+        for (int tenth = 0; tenth < 80; tenth++) {
+            assertThat(sleeper.latestMs()).as("after %d tenths", tenth).isEqualTo(nowMs);
+            nowMs += 100;
+            if (tenth % 10 >= 8) {
+                sleeper.heard(tenth % 10 - 7, nowMs);
+            }
+        }
+    }
+
+    @Test
+    void aClockThatIsSetAheadPassesForASleepOnlyUntilAnotherIsHeard() {
+        long[] errorMs = {0};
+        ClusterClock own = new ClusterClock(() -> nowMs + errorMs[0], () -> nowMs);
+        for (int second = 0; second < 3; second++) {
+            nowMs += 1_000;
+            own.heard(1, nowMs);
+        }
+        errorMs[0] = 60_000;
+
         OpenBug.breaks(
-                "Until it hears the others again, a controller counts from the time before its sleep.",
-                () -> assertThat(sleeper.latestMs()).isEqualTo(nowMs));
+                "A leap looks like a sleep.", () -> assertThat(own.latestMs()).isEqualTo(nowMs));
+        own.heard(1, nowMs);
+        assertThat(own.latestMs()).isEqualTo(nowMs);
     }
 
     private static void tell(ClusterClock from, long wallMs, ClusterClock to) {
