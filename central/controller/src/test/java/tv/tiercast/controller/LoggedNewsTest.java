@@ -10,8 +10,9 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.site.LocalRefusal;
+import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.SiteSummary;
-import tv.tiercast.testing.OpenBug;
 
 /** Every controller's history hears of an alarm, or of an agent's own refusal, once and under the same date. */
 class LoggedNewsTest {
@@ -91,15 +92,19 @@ class LoggedNewsTest {
     }
 
     @Test
-    void aStandbysRefusalsAreToldOrSaidToBeMissed() {
-        agent = cluster.agent(0);
-        agent.standby = true;
+    void aStandbysRefusalsAreToldOnceAmongTheOwners() {
+        report(7, 1);
+        var standby = cluster.agent(0);
+        standby.standby = true;
         cluster.run(2_000);
-        report(9, 1);
+        SiteHello.Builder hello = SiteHello.newBuilder().setRefusalSeries(9).addLocalRefusals(refusal(9, 1));
+        standby.send(standby.header().setHello(hello));
+        report(7, 2);
+        standby.send(standby.header().setHello(hello.addLocalRefusals(refusal(9, 3))));
+        cluster.run(2_000);
 
-        List<String> told = agreed("refus");
-        OpenBug.breaks(
-                "Only the owner's refusals are taken.", () -> assertThat(told).isNotEmpty());
+        assertThat(agreed("refus"))
+                .containsExactlyInAnyOrder("refused 71", "refused 91", "refused 72", "refusals missed", "refused 93");
     }
 
     @Test
@@ -134,15 +139,16 @@ class LoggedNewsTest {
     private void report(long series, long... numbers) {
         SiteSummary.Builder summary = SiteSummary.newBuilder().setRefusalSeries(series);
         for (long number : numbers) {
-            summary.addLocalRefusalsBuilder()
-                    .setNumber(number)
-                    .setAtMs(agent.header().getNowMs())
-                    .getRefusalBuilder()
-                    .setViewer(10 * series + number)
-                    .setReason(Reason.CUT_OFF);
+            summary.addLocalRefusals(refusal(series, number));
         }
         agent.send(agent.header().setSummary(summary));
         cluster.run(2_000);
+    }
+
+    private LocalRefusal refusal(long series, long number) {
+        LocalRefusal.Builder local = LocalRefusal.newBuilder().setNumber(number).setAtMs(agent.header().getNowMs());
+        local.getRefusalBuilder().setViewer(10 * series + number).setReason(Reason.CUT_OFF);
+        return local.build();
     }
 
     private List<String> agreed(String prefix) {

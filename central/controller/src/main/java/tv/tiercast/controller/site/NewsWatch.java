@@ -47,15 +47,17 @@ final class NewsWatch {
         }
         List<String> noted = log.noted().getAlarmsList();
         List<String> alarms = host.nowMs() < lookAtMs ? noted : alarmsOf(state.get(), noted);
-        // A log that is lost may have had the earlier ones.
-        List<LocalRefusal> refusals = reports.refusalsAfter(
-                log.lastRefusalOf(reports.refusalSeries()),
-                Generations.beganWallMs(host.node().fleet().settings()));
-        if (!refusals.isEmpty() || !alarms.equals(noted)) {
-            queue.addNews(SiteNews.newBuilder()
-                    .addAllAlarms(alarms)
-                    .setRefusalSeries(reports.refusalSeries())
-                    .addAllRefusals(refusals));
+        for (long series : reports.refusalSeries()) {
+            // A log that is lost may have had the earlier ones.
+            List<LocalRefusal> refusals = reports.refusalsAfter(
+                    series, log.lastRefusalOf(series), Generations.beganWallMs(host.node().fleet().settings()));
+            if (!refusals.isEmpty()) {
+                queue.addNews(SiteNews.newBuilder().addAllAlarms(alarms).setRefusalSeries(series).addAllRefusals(refusals));
+                return;
+            }
+        }
+        if (!alarms.equals(noted)) {
+            queue.addNews(SiteNews.newBuilder().addAllAlarms(alarms));
         }
     }
 

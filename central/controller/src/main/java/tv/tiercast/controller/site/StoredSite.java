@@ -143,6 +143,9 @@ public final class StoredSite implements SiteView {
         if (origin.link() != null) {
             agents.onMessage(origin.link(), message);
         }
+        if (message.getHello().getLocalRefusalsCount() > 0) {
+            reports.onHello(message, host.node().clock().likeliestMs());
+        }
         forLeader |= message.hasSummary() && !intake.demandsOpening(origin, message.getClockId()) && message.getRelay();
         if (log.keeper().isGranted(message.getClockId())
                 && !log.awaitsClaim(host.node().fleet())) {
@@ -392,7 +395,7 @@ public final class StoredSite implements SiteView {
             policy.onGranted(id(), owner());
             survey.onNewOwner();
             if (epoch != 0 && !owner().getReopened()) {
-                // Only an owner reports its refusals, so its last ones go with it.
+                // Its last refusals may have gone with it.
                 host.node().chronicler().onRefusalsMissed(id(), wallMs);
             }
         }

@@ -1,23 +1,28 @@
 package tv.tiercast.controller.story;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.LocalRefusal;
+import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
-/** What a site's owner says for the API and the history. None of it is replicated or saved. */
+/** What a site's agents say for the API and the history. None of it is replicated or saved. */
 public final class SiteReports {
     private static final int KEPT_REFUSALS = 1024;
+    private static final int KEPT_SERIES = 3;
     private static final int KEPT_VITALS = 8;
 
     private record Refused(long viewer, ViewerEvent event) {}
@@ -25,10 +30,9 @@ public final class SiteReports {
     /** A replica that has just started can hear the newest before the first summary that has the rest. */
     private final Map<LocalRefusal, Refused> refusals = new LinkedHashMap<>(0);
 
-    /** Those of the newest series by their numbers, dated by the time of day. */
-    private final NavigableMap<Long, LocalRefusal> numbered = new TreeMap<>();
+    /** By their agent's series and their numbers, dated by the time of day. */
+    private final Map<Long, NavigableMap<Long, LocalRefusal>> bySeries = new LinkedHashMap<>(0);
 
-    private long refusalSeries;
     private List<NodeVitals> vitals = List.of();
     private List<Long> untold = List.of();
     private List<Long> misranked = List.of();
@@ -56,20 +60,30 @@ public final class SiteReports {
                     .filter(NodeVitals::hasSteersVideo)
                     .forEach(node -> steersVideo = Optional.of(node.getSteersVideo()));
         }
-        for (LocalRefusal refusal : summary.getLocalRefusalsList()) {
-            long refusedWallMs = wallMs - (message.getNowMs() - refusal.getAtMs());
-            number(summary.getRefusalSeries(), refusal, refusedWallMs);
+        onRefusals(summary.getRefusalSeries(), summary.getLocalRefusalsList(), wallMs - message.getNowMs());
+    }
+
+    /** Takes one from any of its agents. */
+    public void onHello(FromSite message, long wallMs) {
+        SiteHello hello = message.getHello();
+        onRefusals(hello.getRefusalSeries(), hello.getLocalRefusalsList(), wallMs - message.getNowMs());
+    }
+
+    private void onRefusals(long series, List<LocalRefusal> told, long toWallMs) {
+        for (LocalRefusal refusal : told) {
+            long refusedWallMs = refusal.getAtMs() + toWallMs;
+            number(series, refusal, refusedWallMs);
             keep(refusal, refusedWallMs);
         }
     }
 
-    public long refusalSeries() {
-        return refusalSeries;
+    public Set<Long> refusalSeries() {
+        return bySeries.keySet();
     }
 
-    /** Those of that series with a higher number and a later time. */
-    public List<LocalRefusal> refusalsAfter(long number, long wallMs) {
-        return numbered.tailMap(number, false).values().stream()
+    /** Those of a series with a higher number and a later time. */
+    public List<LocalRefusal> refusalsAfter(long series, long number, long wallMs) {
+        return bySeries.getOrDefault(series, Collections.emptyNavigableMap()).tailMap(number, false).values().stream()
                 .filter(refusal -> refusal.getAtMs() > wallMs)
                 .toList();
     }
@@ -111,9 +125,11 @@ public final class SiteReports {
     }
 
     private void number(long series, LocalRefusal local, long wallMs) {
-        if (series != refusalSeries) {
-            refusalSeries = series;
-            numbered.clear();
+        // The one that was heard last goes to the end, and so is forgotten last.
+        NavigableMap<Long, LocalRefusal> numbered = Objects.requireNonNullElseGet(bySeries.remove(series), TreeMap::new);
+        bySeries.put(series, numbered);
+        if (bySeries.size() > KEPT_SERIES) {
+            bySeries.remove(bySeries.keySet().iterator().next());
         }
         LocalRefusal.Builder bare =
                 LocalRefusal.newBuilder().setNumber(local.getNumber()).setAtMs(wallMs);

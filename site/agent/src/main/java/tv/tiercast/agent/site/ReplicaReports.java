@@ -5,6 +5,7 @@ import java.util.Map;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.LocalRefusal;
 import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.SiteSummary;
 
@@ -14,6 +15,7 @@ final class ReplicaReports {
     private static final class Told {
         final long connection;
         long helloMs = Long.MIN_VALUE / 2;
+        long helloRefusal;
         boolean owesAnswer;
         boolean inStep;
 
@@ -55,10 +57,21 @@ final class ReplicaReports {
                 had.owesAnswer = true;
                 replica.send(site.records
                         .withKept(header())
-                        .setHello(SiteHello.newBuilder().addAllRevokedTokens(site.keyring.revokedTokens()))
+                        .setHello(hello(had))
                         .build());
             }
         }
+    }
+
+    private SiteHello.Builder hello(Told had) {
+        SiteHello.Builder hello = SiteHello.newBuilder().addAllRevokedTokens(site.keyring.revokedTokens());
+        if (!site.ownership.owned()) {
+            for (LocalRefusal refusal : site.audience.localRefusals().after(had.helloRefusal)) {
+                hello.addLocalRefusals(refusal).setRefusalSeries(site.incarnation);
+                had.helloRefusal = refusal.getNumber();
+            }
+        }
+        return hello;
     }
 
     /** A replica has named the owner. Returns whether that answers a hello, and so refuses no claim. */

@@ -44,9 +44,13 @@ public final class LocalRefusals {
     public List<LocalRefusal> takeNew() {
         long before = listed;
         listed = newest;
-        return before == newest
+        return after(before);
+    }
+
+    public List<LocalRefusal> after(long number) {
+        return number == newest
                 ? List.of()
-                : kept.stream().filter(refusal -> refusal.getNumber() > before).toList();
+                : kept.stream().filter(refusal -> refusal.getNumber() > number).toList();
     }
 
     public boolean isEmpty() {
