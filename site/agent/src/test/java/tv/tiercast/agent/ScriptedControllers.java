@@ -285,6 +285,7 @@ final class ScriptedControllers {
 
     void onMessage(Link link, FromSite message) {
         boolean owner = keeper.isGranted(message.getClockId());
+        message.getHello().getLocalRefusalsList().forEach(local -> localRefusals.add(local.getRefusal()));
         if (owner) {
             onOwner(link, message);
         } else if ((message.hasHello() || message.hasSummary()) && !deafToStrangers) {

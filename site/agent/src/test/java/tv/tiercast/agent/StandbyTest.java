@@ -298,6 +298,21 @@ class StandbyTest {
     }
 
     @Test
+    void andTellsOfThemThoughTheOwnerKeepsTheSite() {
+        rig.run(3_000);
+        SimNetwork.Partition cut = cutOffBoth();
+        rig.agent.pause();
+        rig.run(3_000);
+        assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.CUT_OFF);
+        rig.controllers.grantsClaims = false;
+        cut.heal();
+        rig.run(6_000);
+
+        assertThat(epoch()).isOne();
+        assertThat(rig.controllers.localRefusals).anyMatch(no -> no.getViewer() == viewer.id && no.getChannel() == 6);
+    }
+
+    @Test
     void aViewerStaysAtTheStandInWhileTheOwnerHearsNobody() {
         rig.run(3_000);
         cutOffBoth();

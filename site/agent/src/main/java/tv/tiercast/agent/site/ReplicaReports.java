@@ -24,6 +24,9 @@ final class ReplicaReports {
         }
     }
 
+    /** A standby sends no summaries, so its refusals bring its next hello forward. */
+    private static final long REFUSALS_EVERY_MS = 2_000;
+
     private final AgentSite site;
     private final Map<ControllerLink, Told> told = new LinkedHashMap<>(4);
     private int summaries;
@@ -52,7 +55,8 @@ final class ReplicaReports {
     void sayHelloIfDue(long nowMs) {
         for (ControllerLink replica : site.shard().replicas()) {
             Told had = toldTo(replica);
-            if (nowMs - had.helloMs >= site.keysEveryMs() && replica.hasRoom()) {
+            boolean hasNews = owesRefusals(had) && !site.shard().cutOff(nowMs);
+            if (nowMs - had.helloMs >= (hasNews ? REFUSALS_EVERY_MS : site.keysEveryMs()) && replica.hasRoom()) {
                 had.helloMs = nowMs;
                 had.owesAnswer = true;
                 replica.send(site.records
@@ -63,9 +67,13 @@ final class ReplicaReports {
         }
     }
 
+    private boolean owesRefusals(Told had) {
+        return !site.ownership.owned() && site.audience.localRefusals().newest() > had.helloRefusal;
+    }
+
     private SiteHello.Builder hello(Told had) {
         SiteHello.Builder hello = SiteHello.newBuilder().addAllRevokedTokens(site.keyring.revokedTokens());
-        if (!site.ownership.owned()) {
+        if (owesRefusals(had)) {
             for (LocalRefusal refusal : site.audience.localRefusals().after(had.helloRefusal)) {
                 hello.addLocalRefusals(refusal).setRefusalSeries(site.incarnation);
                 had.helloRefusal = refusal.getNumber();

@@ -53,6 +53,10 @@ public final class LocalRefusals {
                 : kept.stream().filter(refusal -> refusal.getNumber() > number).toList();
     }
 
+    public long newest() {
+        return newest;
+    }
+
     public boolean isEmpty() {
         return kept.isEmpty();
     }
