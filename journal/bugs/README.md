@@ -179,6 +179,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [heard-viewer-expires-beside-standby](heard-viewer-expires-beside-standby.md): A takeover ended a session 85 s after the owner had answered its player.
 - [history-keeps-a-full-disk](history-keeps-a-full-disk.md): On a full disk, the history never gave way to the log.
 - [history-lacks-a-standbys-cut](history-lacks-a-standbys-cut.md): A standby's cut that ended before the takeover was in no history.
+- [history-lacks-a-standbys-refusals](history-lacks-a-standbys-refusals.md): The history lacked a standby's own refusals.
 - [history-misses-a-file-without-a-gap](history-misses-a-file-without-a-gap.md): The history misses a file, and shows no gap.
 - [hls-example-leaves-its-tier](hls-example-leaves-its-tier.md): The hls example left its tier after one failed segment.
 - [hls-example-measures-the-pace](hls-example-measures-the-pace.md): The hls example took a low-latency stream's pace for its link.

@@ -146,7 +146,9 @@ class LoggedNewsTest {
     }
 
     private LocalRefusal refusal(long series, long number) {
-        LocalRefusal.Builder local = LocalRefusal.newBuilder().setNumber(number).setAtMs(agent.header().getNowMs());
+        LocalRefusal.Builder local = LocalRefusal.newBuilder()
+                .setNumber(number)
+                .setAtMs(agent.header().getNowMs());
         local.getRefusalBuilder().setViewer(10 * series + number).setReason(Reason.CUT_OFF);
         return local.build();
     }

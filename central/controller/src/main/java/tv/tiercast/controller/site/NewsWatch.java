@@ -50,9 +50,14 @@ final class NewsWatch {
         for (long series : reports.refusalSeries()) {
             // A log that is lost may have had the earlier ones.
             List<LocalRefusal> refusals = reports.refusalsAfter(
-                    series, log.lastRefusalOf(series), Generations.beganWallMs(host.node().fleet().settings()));
+                    series,
+                    log.lastRefusalOf(series),
+                    Generations.beganWallMs(host.node().fleet().settings()));
             if (!refusals.isEmpty()) {
-                queue.addNews(SiteNews.newBuilder().addAllAlarms(alarms).setRefusalSeries(series).addAllRefusals(refusals));
+                queue.addNews(SiteNews.newBuilder()
+                        .addAllAlarms(alarms)
+                        .setRefusalSeries(series)
+                        .addAllRefusals(refusals));
                 return;
             }
         }

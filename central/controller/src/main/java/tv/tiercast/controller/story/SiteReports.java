@@ -126,7 +126,8 @@ public final class SiteReports {
 
     private void number(long series, LocalRefusal local, long wallMs) {
         // The one that was heard last goes to the end, and so is forgotten last.
-        NavigableMap<Long, LocalRefusal> numbered = Objects.requireNonNullElseGet(bySeries.remove(series), TreeMap::new);
+        NavigableMap<Long, LocalRefusal> numbered =
+                Objects.requireNonNullElseGet(bySeries.remove(series), TreeMap::new);
         bySeries.put(series, numbered);
         if (bySeries.size() > KEPT_SERIES) {
             bySeries.remove(bySeries.keySet().iterator().next());

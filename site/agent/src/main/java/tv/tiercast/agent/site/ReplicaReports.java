@@ -59,10 +59,8 @@ final class ReplicaReports {
             if (nowMs - had.helloMs >= (hasNews ? REFUSALS_EVERY_MS : site.keysEveryMs()) && replica.hasRoom()) {
                 had.helloMs = nowMs;
                 had.owesAnswer = true;
-                replica.send(site.records
-                        .withKept(header())
-                        .setHello(hello(had))
-                        .build());
+                replica.send(
+                        site.records.withKept(header()).setHello(hello(had)).build());
             }
         }
     }
