@@ -1,8 +1,8 @@
 package tv.tiercast.controller;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.simulator.SimNetwork;
 

@@ -226,7 +226,8 @@ public final class CatalogFetcher<L> {
         return sources.values().stream()
                 .anyMatch(source -> source.askedMs.containsKey(digest)
                         && nowMs - source.askedMs.get(digest) < PATIENCE_MS
-                        && nowMs - source.heardMs < Math.max(SILENCE_MS, (source.heardMs - source.askedMs.get(digest)) / 2));
+                        && nowMs - source.heardMs
+                                < Math.max(SILENCE_MS, (source.heardMs - source.askedMs.get(digest)) / 2));
     }
 
     private void take(Source source, CatalogAnswer answer) {

@@ -1,6 +1,5 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.protocol.SiteProtocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.site.FromSite;
@@ -20,6 +20,7 @@ import tv.tiercast.protocol.site.ToSite;
 final class AgentFeeds {
     /** An idle owner's summaries renew it. */
     static final long RELAY_MS = 3 * SiteProtocol.IDLE_SUMMARY_MS / 2;
+
     private static final int MAX_LINKS = 16;
 
     /** A grant with a ledger is repeated no faster than a link of 8 Mbit/s carries it. */

@@ -1,6 +1,5 @@
 package tv.tiercast.runtime.real;
 
-import java.util.function.LongSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Does the cryptography of a listener's handshakes, a few at a time and off the links' loops. A herd of callers would otherwise

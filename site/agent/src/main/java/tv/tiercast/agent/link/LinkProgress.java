@@ -2,7 +2,6 @@ package tv.tiercast.agent.link;
 
 import static tv.tiercast.agent.link.ControllerEchoes.NEVER;
 
-import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.Echo;
 
 /**

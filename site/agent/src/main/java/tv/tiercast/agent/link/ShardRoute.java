@@ -153,15 +153,19 @@ public final class ShardRoute {
             }
         }
         int leader = newest.hasLeader() ? newest.getLeader() : ControllerLink.UNKNOWN;
-        List<ControllerLink> slow = heard.stream().filter(link -> isFarSlower(link, heard)).toList();
-        ControllerLink direct = heard.stream().filter(link -> link.id == leader && !slow.contains(link)).findFirst().orElse(null);
+        List<ControllerLink> slow =
+                heard.stream().filter(link -> isFarSlower(link, heard)).toList();
+        ControllerLink direct = heard.stream()
+                .filter(link -> link.id == leader && !slow.contains(link))
+                .findFirst()
+                .orElse(null);
         heard.remove(direct);
         // One that has not heard of the newest term may be the leader that has just failed.
         long term = newest.getTerm();
         heard.sort(Comparator.comparing(
                         (ControllerLink link) -> link.presence(number).getTerm() < term)
                 .thenComparing(link -> !link.presence(number).getServed())
-.thenComparing(slow::contains));
+                .thenComparing(slow::contains));
         relays = heard;
         ControllerLink link = direct != null ? direct : relay(0);
         Route next = link == null ? null : new Route(link, direct == null, link.connection(), newest.getTerm(), leader);
@@ -179,7 +183,8 @@ public final class ShardRoute {
         for (ControllerLink other : others) {
             RoundTrips theirs = other.echoes.roundTrips();
             if (other.presence(number).getServed()
-                    && Math.min(own.usualMs(), own.newestMs()) > DETOUR_MS + 2 * Math.max(theirs.usualMs(), theirs.newestMs())) {
+                    && Math.min(own.usualMs(), own.newestMs())
+                            > DETOUR_MS + 2 * Math.max(theirs.usualMs(), theirs.newestMs())) {
                 return true;
             }
         }

@@ -1,25 +1,20 @@
 package tv.tiercast.lab.simulation;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import tv.tiercast.protocol.site.AgentFrame;
-import tv.tiercast.protocol.site.FromSite;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import tv.tiercast.lab.summary.Summary;
-import tv.tiercast.checker.history.History;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.protocol.site.AgentFrame;
+import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
 

@@ -1,9 +1,9 @@
 package tv.tiercast.lab.simulation;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.HistoryStore;
@@ -49,7 +49,10 @@ class UnheardOwnerTest {
                 leader.pause();
                 leader = null;
             }
-            if (losesForwarder && sinceMs >= 0 && takenOverMs == Long.MAX_VALUE && from.name().equals("forwarder-0")) {
+            if (losesForwarder
+                    && sinceMs >= 0
+                    && takenOverMs == Long.MAX_VALUE
+                    && from.name().equals("forwarder-0")) {
                 return null;
             }
             return sinceMs >= 0 && from.name().equals("agent-0") && to.name().startsWith("controller") ? null : frame;
