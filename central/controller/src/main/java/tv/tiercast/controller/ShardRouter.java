@@ -66,7 +66,8 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
                 clock,
                 platform::wallMs,
                 new Counters(),
-                chronicler);
+                chronicler,
+                platform.newLoop("fold")::execute);
         this.guard = platform.network().guard();
         this.lostSettings = new LostSettings(
                 platform, operator, operator::isRecovering, settings.foundingKey(), platform.newLoop("hand-back"));

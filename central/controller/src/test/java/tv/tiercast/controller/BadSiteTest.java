@@ -87,7 +87,7 @@ class BadSiteTest {
         assertThat(counted("records_rejected_total")).isZero();
         assertNeighbourIsServed();
         SiteSnapshot stored =
-                cluster.read(0, 0, site -> site.unconfirmedLedger().snapshot());
+                cluster.read(0, 0, site -> TestCluster.rebuilt(site).end().snapshot());
 
         cluster.replace(0);
         cluster.controllers.forEach(Machine::restart);
@@ -96,7 +96,7 @@ class BadSiteTest {
         assertNeighbourIsServed();
         cluster.controllers.subList(0, 3).forEach(Machine::kill);
         assertThat(cluster.<SiteSnapshot>read(
-                                3, 0, site -> site.unconfirmedLedger().snapshot())
+                                3, 0, site -> TestCluster.rebuilt(site).end().snapshot())
                         .getViewerList())
                 .isEqualTo(stored.getViewerList());
     }
@@ -237,7 +237,8 @@ class BadSiteTest {
     @Test
     void itIsOpenedAtMostSixtyTimesAMinuteUnderOneGrant() {
         for (int opening = 0; opening < 1_200; opening++) {
-            bad.version = cluster.read(0, 0, site -> site.unconfirmedLedger().version());
+            bad.version =
+                    cluster.read(0, 0, site -> TestCluster.rebuilt(site).end().version());
             bad.deliveredVersion = bad.version;
             bad.send(bad.append(bad.opening(1)));
             cluster.run(50);
@@ -320,9 +321,9 @@ class BadSiteTest {
 
     private void goOnFromWhatIsStored(SplittableRandom random) {
         Owner granted = cluster.read(0, 0, SiteView::owner);
-        bad.version = cluster.read(0, 0, site -> site.unconfirmedLedger().version());
+        bad.version = cluster.read(0, 0, site -> TestCluster.rebuilt(site).end().version());
         bad.clockId = granted.getClockId();
-        if (!cluster.read(0, 0, site -> site.unconfirmedLedger().owner()).equals(granted) || !bad.owns()) {
+        if (!cluster.read(0, 0, site -> TestCluster.rebuilt(site).end().owner()).equals(granted) || !bad.owns()) {
             cluster.run(2_000);
             bad.open(20);
         }

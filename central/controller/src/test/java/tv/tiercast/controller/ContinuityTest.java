@@ -29,7 +29,7 @@ class ContinuityTest {
         cluster.declare(0, 0, declaration(1, 5000));
         cluster.controllers.get(leader).kill();
         cluster.run(1000);
-        assertThat(cluster.<List<ViewerEvent>>read(follower, 0, site -> site.story(7)))
+        assertThat(cluster.<List<ViewerEvent>>read(follower, 0, site -> TestCluster.story(site, 7)))
                 .extracting(ViewerEvent::getReason)
                 .containsExactly(Reason.REQUESTED, Reason.BUDGET);
         assertThat(cluster.<List<LoadSample>>read(follower, 0, SiteView::series))

@@ -24,7 +24,8 @@ class DeadForwarderCountsTest {
         cluster.run(1000);
         cluster.declare(0, 0, TestCluster.declaration(2, 0).setWithdrawn(true));
         cluster.run(20_000);
-        assertThat(cluster.<Integer>read(0, 0, site -> site.unconfirmedLedger().parked()))
+        assertThat(cluster.<Integer>read(
+                        0, 0, site -> TestCluster.rebuilt(site).end().parked()))
                 .isZero();
     }
 

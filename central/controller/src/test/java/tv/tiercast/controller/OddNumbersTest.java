@@ -37,7 +37,8 @@ class OddNumbersTest {
             spoil(message, random);
             faulty.sendToAll(message);
             cluster.run(20);
-            faulty.version = cluster.read(0, 0, site -> site.unconfirmedLedger().version());
+            faulty.version =
+                    cluster.read(0, 0, site -> TestCluster.rebuilt(site).end().version());
             faulty.deliveredVersion = faulty.version;
         }
 

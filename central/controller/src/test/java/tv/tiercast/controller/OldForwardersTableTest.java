@@ -44,7 +44,8 @@ class OldForwardersTableTest {
         cluster.world.network().healAll();
         cluster.await("the owner's report", () -> !cluster.read(0, 0, SiteView::isUnreported));
         assertThat(owner.owns()).isTrue();
-        assertThat(cluster.read(0, 0, SiteView::ledger).contains(2)).isTrue();
+        assertThat(cluster.read(0, 0, view -> TestCluster.rebuilt(view).base()).contains(2))
+                .isTrue();
     }
 
     @Test

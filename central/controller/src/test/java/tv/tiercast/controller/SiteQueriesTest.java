@@ -21,7 +21,7 @@ import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.query.FindViewer;
 import tv.tiercast.controller.query.Page;
 import tv.tiercast.controller.query.Query;
-import tv.tiercast.controller.query.Reply;
+import tv.tiercast.controller.query.Replies;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.chain.Steps;
@@ -160,7 +160,7 @@ class SiteQueriesTest {
 
         for (CompletableFuture<QueryAnswer> answer : answers) {
             assertThat(answer).isDone();
-            assertThat(Reply.parseFrom(answer.join().bytes()).getViewers(0).getLink())
+            assertThat(Replies.read(answer.join().bytes()).getViewers(0).getLink())
                     .isEqualTo(link);
         }
         assertThat(agent.all(message -> message.getWantLinkStates() != 0))
@@ -197,7 +197,7 @@ class SiteQueriesTest {
                 cluster.await(cluster.operator(0).query(1, COPY.build().toByteArray()));
         assertThat(cluster.world.nowMs() - startMs).isBetween(1_000L, 1_100L);
         assertThat(answer.stale()).isFalse();
-        assertThat(Reply.parseFrom(answer.bytes()).getCopy().getLinksList()).containsOnly(LinkState.NONE);
+        assertThat(Replies.read(answer.bytes()).getCopy().getLinksList()).containsOnly(LinkState.NONE);
     }
 
     @Test
@@ -283,7 +283,7 @@ class SiteQueriesTest {
     }
 
     private List<ViewerEvent> story(long viewer) {
-        return cluster.read(0, 1, site -> site.story(viewer));
+        return cluster.read(0, 1, site -> TestCluster.story(site, viewer));
     }
 
     @Test

@@ -141,7 +141,7 @@ class StatusDataTest {
         agent.request(1, 7);
         cluster.run(100);
 
-        List<ViewerEvent> story = cluster.read(0, 0, site -> site.story(1));
+        List<ViewerEvent> story = cluster.read(0, 0, site -> TestCluster.story(site, 1));
         assertThat(story)
                 .extracting(ViewerEvent::getReason)
                 .containsExactly(Reason.REQUESTED, Reason.CUT_OFF, Reason.REQUESTED);
@@ -250,7 +250,7 @@ class StatusDataTest {
         agent.machine.resume();
         cluster.run(3000);
 
-        assertThat(cluster.<List<ViewerEvent>>read(leader, 0, site -> site.story(1)))
+        assertThat(cluster.<List<ViewerEvent>>read(leader, 0, site -> TestCluster.story(site, 1)))
                 .filteredOn(event -> event.getKbps() == 0)
                 .extracting(ViewerEvent::getWallMs)
                 .singleElement()

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
@@ -112,8 +113,10 @@ class StoredChainTest {
         WritingAgent successor = new WritingAgent(cluster, 1);
         successor.claim();
 
-        assertThat(successor.grant.getChain().getBase().getViewerCount()).isEqualTo(20);
-        assertThat(successor.grant.getChain().getTailList()).containsExactly(undelivered);
+        assertThat(new Rebuild(successor.grant.getChain()).delivered().size()).isEqualTo(20);
+        assertThat(successor.grant.getChain().getTailList())
+                .extracting(ChainStep::getRecord)
+                .containsExactly(undelivered.getRecord());
         assertThat(successor.grant.getOwner().getReplaced())
                 .isEqualTo(agent.grant.getOwner().getCertificate());
         assertThat(successor.grant.getOwner().getHadSecondAgent()).isTrue();
@@ -155,7 +158,8 @@ class StoredChainTest {
                                 message -> !message.getError().isEmpty())
                         .getError())
                 .endsWith("upgrade the controller");
-        assertThat(cluster.<Long>read(0, 1, site -> site.unconfirmedLedger().version()))
+        assertThat(cluster.<Long>read(
+                        0, 1, site -> TestCluster.rebuilt(site).end().version()))
                 .isEqualTo(agent.deliveredVersion);
     }
 
@@ -170,7 +174,8 @@ class StoredChainTest {
                         3,
                         1,
                         site -> List.of(
-                                site.ledger().size(), site.unconfirmedLedger().size())))
+                                TestCluster.rebuilt(site).base().size(),
+                                TestCluster.rebuilt(site).end().size())))
                 .containsExactly(Ledger.MAX_VIEWERS, Ledger.MAX_VIEWERS - 1);
     }
 

@@ -92,7 +92,10 @@ class StoredPortsTest {
         cluster.found(Generations.restoredFromFile(TestCluster.firstSettings()));
         cluster.await(
                 "the next opening",
-                () -> cluster.read(0, 0, SiteView::ledger).owner().getEpoch() > 1);
+                () -> cluster.read(0, 0, view -> TestCluster.rebuilt(view).base())
+                                .owner()
+                                .getEpoch()
+                        > 1);
         agent.send(agent.header().setHello(SiteHello.getDefaultInstance()).setPortsVersion(5));
         cluster.run(2_000);
 

@@ -17,6 +17,7 @@ import java.util.Queue;
 import tv.tiercast.core.chain.Declared;
 import tv.tiercast.core.chain.SiteSteward;
 import tv.tiercast.core.chain.SiteWorld;
+import tv.tiercast.core.fit.Darkness;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -155,6 +156,7 @@ final class TestAgent extends LinkedAgent implements SiteWorld {
                     .setOpen(owns())
                     .setForwarderDown(forwarderDown);
             Optional.ofNullable(vitals).ifPresent(summary::addVitals);
+            summary.setDark(new Darkness(summary.getVitalsList()).count(ledger));
             Optional.ofNullable(fallback).ifPresent(summary::setUnstoredCut);
             Optional.ofNullable(capacityKbps).ifPresent(summary::setLinkKbps);
             if (owns()) {

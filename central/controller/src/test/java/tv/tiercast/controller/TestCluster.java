@@ -31,11 +31,15 @@ import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.query.Queries;
 import tv.tiercast.controller.query.Query;
+import tv.tiercast.controller.query.Replies;
 import tv.tiercast.controller.query.Reply;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.controller.wire.SiteImage;
+import tv.tiercast.core.chain.Chain;
+import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -244,7 +248,28 @@ final class TestCluster {
 
     Reply reply(int at, int site, Query.Builder asked) throws InvalidProtocolBufferException {
         byte[] query = asked.build().toByteArray();
-        return Reply.parseFrom(await(operator(at).query(site % SHARDS, query)).bytes());
+        return Replies.read(await(operator(at).query(site % SHARDS, query)).bytes());
+    }
+
+    static Chain rebuilt(SiteView site) {
+        return new Rebuild(site.stored()).chain();
+    }
+
+    static List<ViewerEvent> story(SiteView site, long viewer) {
+        Reply.Builder reply = Reply.newBuilder();
+        reply.addViewersBuilder()
+                .addAllEvents(site.localRefusals(viewer))
+                .getFileBuilder()
+                .setChain(site.stored())
+                .setViewer(viewer)
+                .setStories(site.storiesAbout(viewer));
+        try {
+            return Replies.read(reply.build().toByteString()).getViewersList().stream()
+                    .flatMap(trace -> trace.getEventsList().stream())
+                    .toList();
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
     }
 
     QueryAnswer query(int at, int site, Function<SiteView, byte[]> read) {
@@ -274,7 +299,7 @@ final class TestCluster {
     Ledger ledger(int at, int site) {
         try {
             return Ledger.fromSnapshot(SiteSnapshot.parseFrom(
-                    query(at, site, view -> view.ledger().snapshot().toByteArray())
+                    query(at, site, view -> rebuilt(view).base().snapshot().toByteArray())
                             .bytes()));
         } catch (InvalidProtocolBufferException e) {
             throw new AssertionError(e);

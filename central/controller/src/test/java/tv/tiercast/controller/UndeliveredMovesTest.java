@@ -13,8 +13,9 @@ import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.query.FindViewer;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.SiteCopy;
+import tv.tiercast.core.chain.Rebuild;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.simulator.Machine;
 
 /** What controllers show of a site that cannot deliver its moves. */
@@ -93,9 +94,12 @@ class UndeliveredMovesTest {
         agent.setCeiling(1, 2500);
         cluster.run(5000);
 
-        assertThat(cluster.<Long>read(0, 0, site -> site.unconfirmedLedger().loadKbps()))
+        assertThat(cluster.<Long>read(
+                        0, 0, site -> TestCluster.rebuilt(site).end().loadKbps()))
                 .isGreaterThan(400);
-        assertThat(cluster.<Long>read(0, 0, site -> site.ledger().loadKbps())).isEqualTo(400);
+        assertThat(cluster.<Long>read(
+                        0, 0, site -> TestCluster.rebuilt(site).base().loadKbps()))
+                .isEqualTo(400);
     }
 
     @ParameterizedTest
@@ -104,6 +108,7 @@ class UndeliveredMovesTest {
         TestAgent agent = cluster.audience(0, 20);
         cluster.run(1000);
         cluster.chronicled.clear();
+        Ledger uncut = new Ledger(agent.ledger);
         var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
         cluster.declare(0, 0, TestCluster.declaration(1, 0));
         cluster.run(20_000);
@@ -115,7 +120,7 @@ class UndeliveredMovesTest {
         away.heal();
         cluster.run(5_000);
         assertThat(cluster.chronicled)
-                .flatMap(SiteRecord::getChangesList)
+                .flatMap(record -> Rebuild.inRows(uncut, record).getChangesList())
                 .as("at three replicas")
                 .hasSize(endsFirst ? 0 : 3 * 20);
     }
@@ -129,7 +134,8 @@ class UndeliveredMovesTest {
         agent.request(2, 1);
         cluster.run(1000);
 
-        assertThat(cluster.<Boolean>read(0, 0, site -> site.unconfirmedLedger().contains(2)))
+        assertThat(cluster.<Boolean>read(
+                        0, 0, site -> TestCluster.rebuilt(site).end().contains(2)))
                 .isTrue();
         assertThat(cluster.chronicled).isEmpty();
     }

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.controller.operator.SavedStories;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.site.SiteLog;
+import tv.tiercast.controller.story.FoldedStories;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.core.ledger.Budgets;
@@ -50,7 +52,16 @@ class UpgradedShardTest {
         plan(Work.of(
                 Budgets.take(logged.budget(), declaration(2, 8_000).setCall(6).build())));
         SiteImage.Builder image = log.image().toBuilder();
-        cluster.foundFrom((fromItsSnapshot ? image.setFormat(1).clearKept().setLedger(logged.snapshot()) : image)
+        SavedStories stories = FoldedStories.parse(image.getStories());
+        cluster.foundFrom((fromItsSnapshot
+                        ? image.setFormat(1)
+                                .clearStories()
+                                .clearKnown()
+                                .addAllHistory(stories.getRowsList())
+                                .addAllPlacings(stories.getPlacingsList())
+                                .clearKept()
+                                .setLedger(logged.snapshot())
+                        : image)
                 .clearLogIndex()
                 .build());
 
@@ -61,7 +72,7 @@ class UpgradedShardTest {
         assertThat(cluster.<Collection<Declaration>>read(0, 0, SiteView::declared))
                 .extracting(Declaration::getCall)
                 .containsExactly(5L, 6L);
-        assertThat(cluster.<List<ViewerEvent>>read(0, 0, site -> site.story(7)))
+        assertThat(cluster.<List<ViewerEvent>>read(0, 0, site -> TestCluster.story(site, 7)))
                 .extracting(ViewerEvent::getReason)
                 .startsWith(Reason.REQUESTED, Reason.BUDGET);
 

@@ -8,13 +8,18 @@ import com.google.common.collect.HashBiMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.Declared;
+import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.ChainStep;
@@ -74,6 +79,7 @@ final class WritingAgent implements LinkHandler {
     /** Writes to this controller alone, as to a relay. */
     Integer relay;
 
+    private final Map<Long, Ledger> ledgers = new HashMap<>();
     private final TestCluster cluster;
     private final Platform platform;
     private final Loop loop;
@@ -213,10 +219,24 @@ final class WritingAgent implements LinkHandler {
         return header().setAppend(SiteAppend.newBuilder()
                 .setEpoch(grant.getOwner().getEpoch())
                 .setClockId(clockId)
-                .addAllSteps(List.of(steps))
+                .addAllSteps(Stream.of(steps).map(this::counted).toList())
                 .setDeliveredVersion(deliveredVersion)
                 .setSavedRevision(savedRevision)
                 .setKnownRevision(declared.getRevision()));
+    }
+
+    /** A step that no ledger takes gets the counts of its parent. */
+    private ChainStep counted(ChainStep step) {
+        Ledger ledger = ledgers.getOrDefault(step.getRecord().getParent(), new Ledger(site));
+        try {
+            if (!step.hasRecord() || step.getRecord().getVersion() - ledger.version() < 100_000) {
+                ledger = Chain.follow(new Ledger(ledger), step);
+            }
+        } catch (RejectedRecordException expected) {
+            // The test means it to be unfit.
+        }
+        ledgers.put(Steps.versionOf(step), ledger);
+        return step.hasCounts() ? step : SiteFacts.of(ledger).countedIn(step);
     }
 
     /** Sends an append, and waits for its receipt. */

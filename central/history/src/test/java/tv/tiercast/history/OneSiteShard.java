@@ -7,11 +7,12 @@ import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.StandingFallback;
-import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.core.chain.ChainKeeper;
+import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
-import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.vitals.NodeVitals;
@@ -64,8 +65,8 @@ record OneSiteShard(
     }
 
     @Override
-    public Measurements measurements() {
-        throw new UnsupportedOperationException();
+    public SiteFacts facts() {
+        return SiteFacts.of(ledger);
     }
 
     @Override
@@ -74,8 +75,8 @@ record OneSiteShard(
     }
 
     @Override
-    public List<ViewerEvent> story(long viewer) {
-        throw new UnsupportedOperationException();
+    public StoredChain stored() {
+        return new ChainKeeper(ledger).stored();
     }
 
     @Override

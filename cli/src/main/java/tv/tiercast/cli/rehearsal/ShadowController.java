@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
@@ -55,7 +56,8 @@ final class ShadowController implements LinkHandler {
     private @Nullable Link agent;
     private long servingSinceMs;
     private long agentMs;
-    private ChainKeeper keeper = new ChainKeeper(new Ledger(ShadowSite.SITE));
+    private Ledger ledger = new Ledger(ShadowSite.SITE);
+    private ChainKeeper keeper = new ChainKeeper(ledger);
     private @Nullable SiteSnapshot uncut;
 
     ShadowController(TicketKey master, Loop loop, LongSupplier wallMs) {
@@ -67,7 +69,7 @@ final class ShadowController implements LinkHandler {
     }
 
     Ledger ledger() {
-        return keeper.chain().base();
+        return ledger;
     }
 
     /** Whether the site has an owner, which has installed the newest budget. */
@@ -88,10 +90,11 @@ final class ShadowController implements LinkHandler {
     /** A site recovers from a cut only over many seconds, so this has it opened again from its earlier ledger, which rehearses a takeover too. */
     void liftCut() {
         long asker = keeper.granted().getClockId();
-        keeper = new ChainKeeper(Ledger.fromSnapshot(requireNonNull(uncut).toBuilder()
+        ledger = Ledger.fromSnapshot(requireNonNull(uncut).toBuilder()
                 .clearOwner()
-                .setVersion(keeper.chain().end().version() + VERSIONS_AHEAD)
-                .build()));
+                .setVersion(keeper.end().version() + VERSIONS_AHEAD)
+                .build());
+        keeper = new ChainKeeper(ledger);
         send(ToSite.newBuilder()
                 .setReceipt(SiteReceipt.newBuilder().setAsker(asker).setBroken(BrokenRule.HISTORY_LOST)));
     }
@@ -108,9 +111,11 @@ final class ShadowController implements LinkHandler {
             send(answer);
         }
         if (message.hasAppend()) {
-            send(ToSite.newBuilder().setReceipt(keeper.append(message.getAppend(), (step, rows, before) -> {})));
-            if (uncut == null && ledger().size() == ShadowViewers.COUNT) {
-                uncut = ledger().snapshot();
+            send(ToSite.newBuilder()
+                    .setReceipt(keeper.append(
+                            message.getAppend(), (step, dated, before) -> ledger = Chain.follow(ledger, step))));
+            if (uncut == null && ledger.size() == ShadowViewers.COUNT) {
+                uncut = ledger.snapshot();
             }
         }
     }

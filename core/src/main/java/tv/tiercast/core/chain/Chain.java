@@ -6,20 +6,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.CutRecord;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LedgerDifference;
 import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
-import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
- * A ledger that was delivered, the steps that follow it, and the ledger that they lead to. An owner has one, and so has each
- * replica. Callers change neither ledger, and ask for them again after each change of the chain.
+ * A ledger that was delivered, the steps that follow it, and the ledger that they lead to. An owner has one, and
+ * a {@link Rebuild} makes one. Callers change neither ledger, and ask for them again after each change of the chain.
  */
 public final class Chain {
     /** A step of the tail, with what it leaves. */
@@ -37,8 +35,8 @@ public final class Chain {
         }
     }
 
-    /** A replica makes the ledger of a step in the middle of its tail by applying at most this much to a copy of the base. */
-    private static final int NEAR_BYTES = 256 << 10;
+    /** The ledger of a step in the middle of the tail is made by applying at most this much to a copy of the base. */
+    static final int NEAR_BYTES = 256 << 10;
 
     private final List<Entry> tail = new ArrayList<>();
     private Ledger base;
@@ -46,28 +44,11 @@ public final class Chain {
     private SiteFacts baseFacts;
     private int tailBytes;
 
-    // The last budget that was found within the last declarations.
-    private @Nullable Budget obedient;
-    private @Nullable Declared obeyed;
-
     /** Takes the ledger over. */
     Chain(Ledger base) {
         this.base = base;
         this.end = new Ledger(base);
         this.baseFacts = SiteFacts.of(base);
-    }
-
-    static Chain of(StoredChain stored) {
-        Chain chain = new Chain(Ledger.fromSnapshot(stored.getBase()));
-        stored.getTailList().forEach(step -> chain.add(step, null));
-        return chain;
-    }
-
-    StoredChain toMessage() {
-        return StoredChain.newBuilder()
-                .setBase(base.snapshot())
-                .addAllTail(tail())
-                .build();
     }
 
     public Ledger base() {
@@ -86,11 +67,14 @@ public final class Chain {
         return tail.isEmpty() ? baseFacts : tail.get(tail.size() - 1).facts;
     }
 
-    /** Whether the newest step has no counts, or tells without a ledger just what its ledger does. */
-    boolean endsWellCounted() {
+    /** The newest step, with the counts of the ledger that it leads to. */
+    ChainStep countedEnd() {
         Entry last = tail.get(tail.size() - 1);
-        SiteFacts parent = tail.size() == 1 ? baseFacts : tail.get(tail.size() - 2).facts;
-        return !last.step.hasCounts() || parent.after(last.step).equals(last.facts);
+        ChainStep.Builder step = last.step.toBuilder();
+        if (last.cut != null && last.step.getRecord().hasCohorts()) {
+            step.getCountsBuilder().setMoved(last.cut.moved());
+        }
+        return last.facts.countedIn(step.build());
     }
 
     /** The steps that are not known to be delivered. They may yet be voided. */
@@ -110,17 +94,16 @@ public final class Chain {
      * Drops all that follows the step's parent, and adds the step. Or throws {@link BrokenRuleException}.
      *
      * @param step its version is above the end's, by a bounded amount
-     * @param declared binds every step but a cut, which lowers the load; null if the step is known to obey
+     *
      */
-    void add(ChainStep step, @Nullable Declared declared) {
+    void add(ChainStep step) {
         try {
             if (step.hasOpening()) {
                 Ledger opened = Ledger.fromSnapshot(step.getOpening());
-                requireWithin(
-                        opened.loadKbps(), opened.budget(), opened.budgetKbps() < base.loadKbps() ? null : declared);
+
                 replaceTail(0, opened, step, null);
             } else {
-                addRecord(step, declared);
+                addRecord(step);
             }
         } catch (RejectedRecordException e) {
             throw new BrokenRuleException(BrokenRule.UNFIT_STEP, String.valueOf(e.getMessage()));
@@ -203,19 +186,13 @@ public final class Chain {
         return at(record.getParent());
     }
 
-    private void addRecord(ChainStep step, @Nullable Declared declared) {
+    private void addRecord(ChainStep step) {
         SiteRecord record = step.getRecord();
         Ledger parent = parentOf(record);
-        Budget budget = record.hasBudget() ? record.getBudget() : parent.budget();
-        boolean cuts =
-                record.hasBudget() && record.getThroughSeq() == 0 && Budgets.effectiveKbps(budget) < parent.loadKbps();
-        Declared binding = cuts ? null : declared;
 
         if (!Steps.needsCopy(step)) {
             end.check(List.of(record));
-            if (!obeys(budget, binding)) {
-                requireWithin(end.loadAfter(List.of(record)), budget, binding);
-            }
+
             end.applyChecked(record);
             tail.add(new Entry(step, SiteFacts.of(end), null));
             tailBytes += step.getSerializedSize();
@@ -223,20 +200,8 @@ public final class Chain {
         }
         Ledger next = new Ledger(parent);
         CutRecord cut = apply(next, record);
-        requireWithin(next.loadKbps(), budget, binding);
-        replaceTail(countThrough(record.getParent()), next, step, cut);
-    }
 
-    @SuppressWarnings("ReferenceEquality") // both are replaced only when they change
-    private boolean obeys(Budget budget, @Nullable Declared declared) {
-        if (declared != null && (budget != obedient || declared != obeyed)) {
-            if (Budgets.effectiveKbps(budget) > declared.limitKbps(budget)) {
-                return false;
-            }
-            obedient = budget;
-            obeyed = declared;
-        }
-        return true;
+        replaceTail(countThrough(record.getParent()), next, step, cut);
     }
 
     private void replaceTail(int kept, Ledger next, ChainStep step, @Nullable CutRecord cut) {
@@ -270,7 +235,7 @@ public final class Chain {
         return ledger;
     }
 
-    private static @Nullable CutRecord apply(Ledger ledger, SiteRecord record) {
+    static @Nullable CutRecord apply(Ledger ledger, SiteRecord record) {
         skipTo(ledger, record.getVersion() - 1);
         if (Steps.onlyLowers(record)) {
             return CutRecord.applyTo(ledger, record);
@@ -283,14 +248,6 @@ public final class Chain {
     private static void skipTo(Ledger ledger, long version) {
         while (ledger.version() < version) {
             ledger.apply(Steps.skipping(ledger.site(), ledger.version() + 1));
-        }
-    }
-
-    private static void requireWithin(long loadKbps, Budget budget, @Nullable Declared declared) {
-        long maxLoadKbps = declared == null ? Long.MAX_VALUE : declared.limitKbps(budget);
-        if (loadKbps > maxLoadKbps) {
-            throw new BrokenRuleException(
-                    BrokenRule.OVER_THE_DECLARED, "it needs " + loadKbps + " kbit/s of a declared " + maxLoadKbps);
         }
     }
 }

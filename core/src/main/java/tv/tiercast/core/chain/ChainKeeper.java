@@ -1,53 +1,84 @@
 package tv.tiercast.core.chain;
 
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.CountLimit;
-import tv.tiercast.core.ledger.CutRecord;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.KeptSite;
+import tv.tiercast.protocol.chain.KeptStep;
 import tv.tiercast.protocol.chain.LateInstall;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.chain.StoredChain;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
- * What a replica keeps of one site. It grants epochs, checks and stores the owner's steps, and never writes one. Every
+ * What a replica keeps of one site. It grants epochs, and stores the owner's steps by their counts, without a ledger. Every
  * replica makes the same calls in the order of the shard's log, and gets the same answers.
  */
 public final class ChainKeeper {
     /** Hears of each step as it becomes part of the base, from which no void can take it back. */
     @FunctionalInterface
     public interface Delivery {
-        /**
-         * An opening is the base already, and a record is about to be applied to it.
-         *
-         * @param inRows the step's record, with a change for each viewer that its rules for cohorts move, and
-         *     about the time of its delivery
-         */
-        void accept(ChainStep step, SiteRecord inRows, Ledger before);
+        /** The record is the step's, with about the time of its delivery. The keeper's facts are those after it. */
+        void accept(ChainStep step, SiteRecord dated, SiteFacts before);
     }
 
-    private final Chain chain;
+    /** A fold costs some of the steps' time for the snapshot, and a reader the steps' time. So the two are of a size. */
+    private static final int STEP_BYTES_PER_SNAPSHOT_BYTE = 2;
+
+    private static final int LEAST_FOLDED_BYTES = 16 << 10;
+
+    /** A site's bytes must fit in a grant. */
+    private static final int MOST_FOLDED_BYTES = 2 << 20;
+
+    /** Cuts and voids are small, but a rebuild copies the ledger for each. */
+    private static final int MOST_FOLDED_COPIES = 32;
+
+    private final StoredTail tail;
+    private final SiteBytes bytes;
+
+    /** The ledgers, only for as long as steps come without counts, as those in a log of 0.7.0 do. */
+    private @Nullable Chain reckoned;
+
+    // The last budget that was found within the last declarations.
+    private @Nullable Budget obedient;
+    private @Nullable Declared obeyed;
+
     private Owner granted;
     private long firstVersion;
     private Declared declared;
     private long savedRevision;
+    private int unfoldedCopies;
 
     /** Takes over the ledger of a new site, or one that 0.5.0 has stored. */
     public ChainKeeper(Ledger ledger) {
-        chain = new Chain(ledger);
+        tail = new StoredTail(SiteFacts.of(ledger));
+        bytes = new SiteBytes(ledger.snapshot().toByteString(), List.of());
         granted = ledger.owner();
         declared = Declared.first(ledger.budget());
     }
 
     public ChainKeeper(KeptSite kept) {
-        chain = Chain.of(kept.getChain());
+        StoredChain stored = kept.getChain();
+        bytes = new SiteBytes(
+                stored.hasBase() ? stored.getBase().toByteString() : stored.getSnapshot(), stored.getDeliveredList());
+        tail = new StoredTail(
+                kept.hasFacts() ? SiteFacts.of(kept.getFacts()) : SiteFacts.of(Ledger.fromSnapshot(stored.getBase())));
+        for (ChainStep step : stored.getTailList()) {
+            ChainStep counted = counted(step);
+            tail.add(counted, tail.parentOf(counted).after(counted));
+        }
+        reckoned = null;
         granted = kept.getGranted();
         firstVersion = kept.getFirstVersion();
         declared = new Declared(kept.getDeclared());
@@ -56,7 +87,8 @@ public final class ChainKeeper {
 
     public KeptSite toMessage() {
         return KeptSite.newBuilder()
-                .setChain(chain.toMessage())
+                .setChain(stored())
+                .setFacts(delivered().toMessage())
                 .setGranted(granted)
                 .setFirstVersion(firstVersion)
                 .setDeclared(declared.message())
@@ -64,9 +96,49 @@ public final class ChainKeeper {
                 .build();
     }
 
-    /** Queries are answered from its base. */
+    /** Of the newest version that is known to be delivered. */
+    public SiteFacts delivered() {
+        return tail.delivered();
+    }
+
+    /** Of the newest step, which may yet be voided. */
+    public SiteFacts end() {
+        return tail.end();
+    }
+
+    /** The steps between the two, as a view. */
+    public List<ChainStep> tail() {
+        return tail.steps();
+    }
+
+    /** For a {@link Rebuild}, on any thread. It copies no bytes. */
+    public StoredChain stored() {
+        return bytes.toMessage().addAllTail(tail.steps()).build();
+    }
+
+    /** A rebuild, which takes a millisecond or more. */
     public Chain chain() {
-        return chain;
+        return new Rebuild(stored()).chain();
+    }
+
+    /** Whether the delivered steps have outgrown the snapshot. Sites differ in that, so that their folds are spread out. */
+    public boolean isFoldDue() {
+        long due = Ints.constrainToRange(
+                STEP_BYTES_PER_SNAPSHOT_BYTE * bytes.snapshotBytes(), LEAST_FOLDED_BYTES, MOST_FOLDED_BYTES);
+        return unfoldedCopies > MOST_FOLDED_COPIES
+                || bytes.stepBytes() > due * (12 + delivered().site() * 7 % 9) / 16;
+    }
+
+    /** What is delivered so far, from which any thread may make a new snapshot. One fold is made at a time. */
+    public StoredChain beginFold() {
+        bytes.closePage();
+        unfoldedCopies = 0;
+        return bytes.toMessage().build();
+    }
+
+    /** Takes the snapshot of that chain in its place. It changes nothing that a rebuild makes. */
+    public void endFold(StoredChain folded, ByteString snapshot) {
+        bytes.replace(folded.getDeliveredCount(), snapshot);
     }
 
     public Owner granted() {
@@ -106,9 +178,9 @@ public final class ChainKeeper {
         if (!isGranted(asker)) {
             return grant.build();
         }
-        long endEpoch = chain.end().owner().getEpoch();
+        long endEpoch = end().owner().getEpoch();
         if (endEpoch == 0 || endEpoch != claim.getWholeTableEpoch()) {
-            grant.setChain(chain.toMessage());
+            grant.setChain(bytes.sinceOpening(delivered().site()).addAllTail(tail.steps()));
         }
         return grant.setFirstVersion(firstVersion)
                 .setDeclared(declared.message())
@@ -116,8 +188,28 @@ public final class ChainKeeper {
                 .build();
     }
 
-    /** Stores the steps up to the first that breaks a rule. It throws nothing, whatever the append holds. */
     public SiteReceipt append(SiteAppend append, Delivery onDelivered) {
+        return append(append, 0, false, onDelivered);
+    }
+
+    /**
+     * Stores the steps up to the first that breaks a rule. It throws nothing, whatever the append holds.
+     *
+     * @param wallMs as the log's entry has it
+     * @param afterLoss whether the site has yet to be opened since a loss of history
+     */
+    public SiteReceipt append(SiteAppend append, long wallMs, boolean afterLoss, Delivery watcher) {
+        Delivery onDelivered = (step, dated, before) -> {
+            KeptStep.Builder delivered = KeptStep.newBuilder().setStep(step);
+            if (step.hasOpening()) {
+                delivered.setLoggedWallMs(wallMs).setAfterLoss(afterLoss);
+            } else if (dated.getWallMs() != step.getRecord().getWallMs()) {
+                delivered.setLateWallMs(dated.getWallMs());
+            }
+            bytes.add(delivered.build());
+            unfoldedCopies += Steps.needsCopy(step) ? 1 : 0;
+            watcher.accept(step, dated, before);
+        };
         SiteReceipt.Builder receipt =
                 SiteReceipt.newBuilder().setAsker(append.getClockId()).setInquiry(append.getInquiry());
 
@@ -125,16 +217,14 @@ public final class ChainKeeper {
             return receipt.setBroken(BrokenRule.NOT_THE_OWNER).setOwner(granted).build();
         }
         if (append.getEpoch() != granted.getEpoch()
-                || append.getStoredVersion() > chain.end().version()
+                || append.getStoredVersion() > end().version()
                 || append.getKnownRevision() > declared.revision()) {
             return receipt.setBroken(BrokenRule.HISTORY_LOST).build();
         }
         try {
             for (ChainStep step : append.getStepsList()) {
                 followDelivery(append, onDelivered);
-                if (store(step, append, onDelivered) && !chain.endsWellCounted()) {
-                    receipt.setMiscounted(true);
-                }
+                store(step, append, onDelivered);
             }
         } catch (BrokenRuleException e) {
             receipt.setBroken(e.rule()).setDetail(String.valueOf(e.getMessage()));
@@ -143,8 +233,8 @@ public final class ChainKeeper {
         if (append.getKnownRevision() < declared.revision()) {
             receipt.setDeclared(declared.message());
         }
-        return receipt.setStoredVersion(chain.end().version())
-                .setBaseVersion(chain.base().version())
+        return receipt.setStoredVersion(end().version())
+                .setBaseVersion(delivered().version())
                 .setSavedRevision(savedRevision)
                 .build();
     }
@@ -158,49 +248,87 @@ public final class ChainKeeper {
     /** Why this step can never be stored, as far as that shows without a ledger; null if it may be. */
     public @Nullable String objectionTo(ChainStep step) {
         try {
-            StepLimits.checkAlone(step, chain.base().site(), granted);
-            return null;
+            StepLimits.checkAlone(step, delivered().site(), granted);
+            return step.hasCounts() ? null : "it has no counts";
         } catch (BrokenRuleException e) {
             return e.getMessage();
         }
     }
 
-    /** Returns whether it is new. */
-    private boolean store(ChainStep step, SiteAppend append, Delivery onDelivered) {
+    private void store(ChainStep step, SiteAppend append, Delivery onDelivered) {
         long version = Steps.versionOf(step);
-        if (version <= chain.end().version() || version < firstVersion) {
-            return false; // it is stored already, or was voided
+        if (version <= end().version() || version < firstVersion) {
+            return; // it is stored already, or was voided
         }
         long parent = step.hasRecord() ? step.getRecord().getParent() : newestVersion();
-        if (step.hasRecord() && !chain.isInReach(parent)) {
+        if (step.hasRecord() && !tail.isInReach(parent)) {
             advanceTo(parent, append, onDelivered); // its owner has waited for it to be delivered
         }
         if (Long.compareUnsigned(version - parent, VersionSpans.ACCEPTED) > 0) {
             throw new BrokenRuleException(BrokenRule.TOO_FAR_AHEAD, "version " + version + " is too far ahead");
         }
-        StepLimits.check(step, chain, granted, declared.revision());
-        chain.add(step, declared);
-        return true;
+        StepLimits.check(step, tail, granted, declared.revision());
+        ChainStep counted = counted(step);
+        SiteFacts parentFacts = tail.parentOf(counted);
+        SiteFacts facts = parentFacts.after(counted);
+        try {
+            StepLimits.checkCounts(facts);
+            boolean mayCut = step.hasOpening()
+                    || (step.getRecord().hasBudget() && step.getRecord().getThroughSeq() == 0);
+            if (!mayCut || facts.budgetKbps() >= parentFacts.loadKbps()) {
+                requireDeclared(facts);
+            }
+        } catch (BrokenRuleException e) {
+            reckoned = null;
+            throw e;
+        }
+        tail.add(counted, facts);
+    }
+
+    private ChainStep counted(ChainStep step) {
+        if (step.hasCounts()) {
+            reckoned = null;
+            return step;
+        }
+        Chain chain = reckoned == null ? chain() : reckoned;
+        reckoned = chain;
+        if (step.hasRecord()) {
+            StepLimits.checkOn(chain.parentOf(step.getRecord()), step.getRecord());
+        }
+        chain.add(step);
+        return chain.countedEnd();
+    }
+
+    /** The declarations bind every step but a cut, which lowers the load. */
+    @SuppressWarnings("ReferenceEquality") // both are replaced only when they change
+    private void requireDeclared(SiteFacts facts) {
+        if (facts.budget() != obedient || declared != obeyed) {
+            long limitKbps = declared.limitKbps(facts.budget());
+            if (facts.loadKbps() > limitKbps) {
+                throw new BrokenRuleException(
+                        BrokenRule.OVER_THE_DECLARED,
+                        "it needs " + facts.loadKbps() + " kbit/s of a declared " + limitKbps);
+            } else if (facts.budgetKbps() <= limitKbps) {
+                obedient = facts.budget();
+                obeyed = declared;
+            }
+        }
     }
 
     private void followDelivery(SiteAppend append, Delivery onDelivered) {
         advanceTo(append.getDeliveredVersion(), append, onDelivered);
-        long baseRevision = chain.base().budget().getRevision();
+        long baseRevision = delivered().budget().getRevision();
         savedRevision = Math.max(savedRevision, Math.min(append.getSavedRevision(), baseRevision));
     }
 
     private void advanceTo(long version, SiteAppend append, Delivery onDelivered) {
-        for (int left = chain.countThrough(version); left > 0; left--) {
-            Chain.Entry next = chain.entries().get(0);
-            CutRecord cut = next.cut();
-            Ledger before = chain.base();
-            if (next.step().hasOpening()) {
-                onDelivered.accept(chain.advance(), SiteRecord.getDefaultInstance(), before);
-            } else {
-                SiteRecord inRows = cut == null ? next.step().getRecord() : cut.inRows(before);
-                onDelivered.accept(next.step(), dated(inRows, append), before);
-                chain.advance();
-            }
+        for (int left = tail.countThrough(version); left > 0; left--) {
+            SiteFacts before = delivered();
+            ChainStep step = tail.advance();
+            onDelivered.accept(step, step.hasOpening() ? step.getRecord() : dated(step.getRecord(), append), before);
+        }
+        if (reckoned != null) {
+            reckoned.advanceTo(version);
         }
     }
 
@@ -220,7 +348,7 @@ public final class ChainKeeper {
     }
 
     private long newestVersion() {
-        return Math.max(chain.end().version(), firstVersion);
+        return Math.max(end().version(), firstVersion);
     }
 
     private boolean isPossible(SiteClaim claim, long wallMs) {

@@ -303,8 +303,8 @@ final class ChainWriter implements Tenure {
         if (record.getEarly()) {
             installer.sendEarly(step.getRecord());
         }
-        chain.add(step, null);
-        appender.add(chain.endFacts().countedIn(step));
+        chain.add(step);
+        appender.add(chain.countedEnd());
         owesRecord = false;
         plannedSeq = Math.max(plannedSeq, record.getThroughSeq());
     }

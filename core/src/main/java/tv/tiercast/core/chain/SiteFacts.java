@@ -1,13 +1,16 @@
 package tv.tiercast.core.chain;
 
+import java.util.List;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RefusedDemand;
 import tv.tiercast.core.ledger.SavedHolds;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.StepCounts;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
@@ -30,9 +33,12 @@ public record SiteFacts(
         int viewers,
         int parked,
         int rationed,
-        int groups) {
+        int groups,
+        int refused,
+        long refusedUntilWallMs) {
 
     public static SiteFacts of(Ledger ledger) {
+        List<Refusal> refused = ledger.refusals().isEmpty() ? List.of() : RefusedDemand.of(ledger, 0);
         return new SiteFacts(
                 ledger.site(),
                 ledger.version(),
@@ -45,7 +51,29 @@ public record SiteFacts(
                 ledger.size(),
                 ledger.parked(),
                 ledger.rationed(),
-                ledger.groups().carried());
+                ledger.groups().carried(),
+                refused.size(),
+                refused.isEmpty() ? 0 : ledger.refusals().lapseWallMs(refused.get(refused.size() - 1)::equals));
+    }
+
+    static SiteFacts of(ChainStep saved) {
+        return of(new Ledger(saved.getOpening().getSite())).after(saved);
+    }
+
+    ChainStep toMessage() {
+        return countedIn(Steps.of(SiteSnapshot.newBuilder()
+                .setSite(site)
+                .setVersion(version)
+                .setOwner(owner)
+                .setConfigVersion(configVersion)
+                .setBudget(budget)
+                .setHolds(holds)
+                .build()));
+    }
+
+    /** How many viewers still lack the uplink that they were refused for. Some may be forgotten before the last is. */
+    public int refusedAt(long wallMs) {
+        return wallMs <= refusedUntilWallMs ? refused : 0;
     }
 
     /** The facts after a step that follows these, by its owner's word. */
@@ -71,14 +99,16 @@ public record SiteFacts(
     }
 
     /** The step that has led to these facts, with their counts. */
-    ChainStep countedIn(ChainStep step) {
+    public ChainStep countedIn(ChainStep step) {
         return step.toBuilder()
-                .setCounts(StepCounts.newBuilder()
+                .setCounts(step.getCounts().toBuilder()
                         .setLoadKbps(loadKbps)
                         .setViewers(viewers)
                         .setParked(parked)
                         .setRationed(rationed)
-                        .setGroups(groups))
+                        .setGroups(groups)
+                        .setRefused(refused)
+                        .setRefusedUntilWallMs(refusedUntilWallMs))
                 .build();
     }
 
@@ -96,6 +126,8 @@ public record SiteFacts(
                 counts.getViewers(),
                 counts.getParked(),
                 counts.getRationed(),
-                counts.getGroups());
+                counts.getGroups(),
+                counts.getRefused(),
+                counts.getRefusedUntilWallMs());
     }
 }

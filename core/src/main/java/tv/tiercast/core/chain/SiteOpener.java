@@ -32,7 +32,7 @@ final class SiteOpener implements Tenure {
         this.parts = parts;
         this.appender = new Appender(parts.world(), parts.limits(), grant.getOwner(), grant.getFirstVersion());
         this.endEpoch = grant.getEndEpoch();
-        this.log = grant.hasChain() ? Chain.of(grant.getChain()) : null;
+        this.log = grant.hasChain() ? new Rebuild(grant.getChain()).chain() : null;
         parts.copy().fence(grant.getOwner().getEpoch());
     }
 
@@ -189,7 +189,7 @@ final class SiteOpener implements Tenure {
                 .build();
         Chain chain = new Chain(cut.uncut());
         SiteRecord inRows = chain.inRows(record);
-        chain.add(Steps.of(record), null);
+        chain.add(Steps.of(record));
         // A cut goes by cohorts, and cannot tell whose request is in doubt. A new opening can.
         return proposed.opening.parksBesideDoubt(proposed.ledger, chain.end())
                 ? null

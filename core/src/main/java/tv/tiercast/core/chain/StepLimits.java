@@ -14,7 +14,7 @@ import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
-/** What a replica demands of a step beyond a ledger's own check, so that a bad site can misplace only its own viewers. */
+/** What a replica or a {@link Rebuild} demands of a step beyond a ledger's own check, so that a bad site can misplace only its own viewers. */
 public final class StepLimits {
     /** For an opening of the largest site. A log entry must hold it. */
     public static final int MAX_STEP_BYTES = 7 << 20;
@@ -50,15 +50,33 @@ public final class StepLimits {
      *
      * @param revision the newest that was committed
      */
-    static void check(ChainStep step, Chain chain, Owner owner, long revision) {
-        checkAlone(step, chain.base().site(), owner);
+    static void check(ChainStep step, StoredTail tail, Owner owner, long revision) {
+        checkAlone(step, tail.delivered().site(), owner);
         require(
                 Long.compareUnsigned(budgetOf(step).getRevision(), revision) <= 0,
                 "its budget has a revision that was never committed");
         if (step.hasRecord()) {
-            require(chain.tailBytes() + step.getSerializedSize() <= MAX_TAIL_BYTES, "too many bytes are not delivered");
-            checkRecord(step.getRecord(), chain, owner);
+            require(tail.bytes() + step.getSerializedSize() <= MAX_TAIL_BYTES, "too many bytes are not delivered");
+            require(
+                    tail.parentOf(step).owner().equals(owner)
+                            && !step.getRecord().hasOwner(),
+                    "only an opening changes the owner");
+            require(tail.size() < MAX_TAIL_STEPS, "too many steps are not delivered");
         }
+    }
+
+    /** The counts are the owner's word, so they only have to be possible. */
+    static void checkCounts(SiteFacts facts) {
+        require(
+                Integer.compareUnsigned(facts.viewers(), Ledger.MAX_VIEWERS) <= 0,
+                "the site would have too many viewers");
+        require(
+                Integer.compareUnsigned(facts.parked(), facts.viewers()) <= 0
+                        && Integer.compareUnsigned(facts.rationed(), facts.viewers()) <= 0
+                        && Integer.compareUnsigned(facts.groups(), Ledger.MAX_VIEWERS) <= 0
+                        && Integer.compareUnsigned(facts.refused(), Ledger.MAX_VIEWERS) <= 0,
+                "its counts are impossible");
+        require(facts.loadKbps() >= 0 && facts.loadKbps() <= facts.budgetKbps(), "it is over its own budget");
     }
 
     /** The part of the check that needs no chain, so that a leader can make it before it proposes the step. */
@@ -105,13 +123,12 @@ public final class StepLimits {
         opening.getDeparturesList().forEach(StepLimits::checkKept);
     }
 
-    private static void checkRecord(SiteRecord record, Chain chain, Owner owner) {
-        Ledger parent = chain.parentOf(record);
+    /** The part of the check that needs the ledger, which a replica leaves to its readers. */
+    static void checkOn(Ledger parent, SiteRecord record) {
         require(
                 !record.hasCohorts() || (long) parent.groups().limit() * parent.deviceCount() <= MAX_COHORTS,
                 "the site has too many cohorts");
-        require(parent.owner().equals(owner) && !record.hasOwner(), "only an opening changes the owner");
-        require(chain.entries().size() < MAX_TAIL_STEPS, "too many steps are not delivered");
+
         int viewers = parent.size();
         Set<String> newDevices = new HashSet<>();
         for (Change change : record.getChangesList()) {

@@ -1,6 +1,7 @@
 package tv.tiercast.core.chain;
 
 import java.util.List;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -36,14 +37,19 @@ public final class Steps {
     /** How many of a ledger's rows a chain visits to take the step, beside those that the step names. */
     public static int rowsVisited(ChainStep step, SiteFacts site) {
         if (needsCopy(step)) {
-            return site.viewers();
+            return Math.max(
+                    site.viewers(),
+                    Math.min(Ledger.MAX_VIEWERS, step.getCounts().getViewers()));
         }
         return step.getRecord().hasBudget() ? site.groups() : 0;
     }
 
     /** Whether a chain must copy or build a whole ledger to take it. */
     static boolean needsCopy(ChainStep step) {
-        SiteRecord record = step.getRecord();
+        return needsCopy(step.getRecord());
+    }
+
+    static boolean needsCopy(SiteRecord record) {
         return onlyLowers(record) || record.getVersion() != record.getParent() + 1;
     }
 

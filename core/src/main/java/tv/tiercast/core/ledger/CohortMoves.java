@@ -55,6 +55,10 @@ final class CohortMoves {
         return rows.build();
     }
 
+    int count() {
+        return slots.size();
+    }
+
     private void move(Ledger ledger, int slot, int outcome) {
         int place = outcome >>> FLAG_BITS;
         ledger.move(

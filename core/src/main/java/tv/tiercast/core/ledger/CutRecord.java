@@ -52,6 +52,11 @@ public final class CutRecord {
         return moves == null ? record : moves.inRows(ledger);
     }
 
+    /** How many viewers it has moved. */
+    public int moved() {
+        return moves == null ? record.getChangesCount() : moves.count();
+    }
+
     private static void checkOnlyLowers(Ledger ledger, SiteRecord record) {
         if (!record.hasBudget()
                 || Budgets.effectiveKbps(record.getBudget()) >= ledger.loadKbps()

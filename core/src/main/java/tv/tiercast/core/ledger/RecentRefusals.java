@@ -2,6 +2,7 @@ package tv.tiercast.core.ledger;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.KeptRefusal;
@@ -36,6 +37,19 @@ public final class RecentRefusals {
                 .filter(kept -> kept.getWallMs() + RecentByViewer.LIFE_MS >= wallMs)
                 .map(KeptRefusal::getRefusal)
                 .filter(refusal -> refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY);
+    }
+
+    public boolean isEmpty() {
+        return all().isEmpty();
+    }
+
+    /** When the last of those that pass the test is forgotten; 0 if none does. */
+    public long lapseWallMs(Predicate<Refusal> test) {
+        return all().stream()
+                .filter(kept -> test.test(kept.getRefusal()))
+                .mapToLong(kept -> kept.getWallMs() + RecentByViewer.LIFE_MS)
+                .max()
+                .orElse(0);
     }
 
     Collection<KeptRefusal> all() {

@@ -45,7 +45,11 @@ class ChainKeeperTest extends ScriptedChain {
     @Test
     void aGrantLeavesTheLedgerOutIfTheTableAloneCounts() {
         assertThat(claim(100, 1, 1).hasChain()).isFalse();
-        assertThat(claim(100, 1, 0).getChain().getBase().getViewerList()).containsExactly(tv.id);
+        assertThat(new Rebuild(claim(100, 1, 0).getChain())
+                        .delivered()
+                        .snapshot()
+                        .getViewerList())
+                .containsExactly(tv.id);
     }
 
     @Test

@@ -13,6 +13,7 @@ import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.ledger.Declaration;
 
 /** A site's three replicas as one real {@link ChainKeeper}. That they agree, and forget nothing, is Raft's part. */
@@ -87,7 +88,12 @@ final class ModelShard {
             }
         });
         history.addAll(passed);
-        assertThat(receipt.getMiscounted()).as("a step is miscounted").isFalse();
+        Chain rebuilt = keeper.chain();
+        assertThat(List.of(keeper.delivered(), keeper.end())).containsExactly(rebuilt.baseFacts(), rebuilt.endFacts());
+        if (keeper.delivered().version() % 5 == 0) {
+            StoredChain folded = keeper.beginFold();
+            keeper.endFold(folded, new Rebuild(folded).delivered().snapshot().toByteString());
+        }
         assertThat(append.getStepsList()).allMatch(ChainStep::hasCounts);
         if (receipt.getBroken() != BrokenRule.NO_RULE_BROKEN) {
             brokenRules.add(receipt.getBroken());

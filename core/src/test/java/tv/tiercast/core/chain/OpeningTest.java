@@ -488,10 +488,19 @@ class OpeningTest extends ScriptedChain {
         assertThat(forwarder.table.budgetKbps()).isEqualTo(50_000);
     }
 
+    private KeptSite.Builder keptWithItsBase() {
+        KeptSite.Builder kept = shard.keeper.toMessage().toBuilder();
+        kept.getChainBuilder()
+                .clearSnapshot()
+                .clearDelivered()
+                .setBase(shard.base().snapshot());
+        return kept;
+    }
+
     /** A forwarder of 0.5.0 rebuilds its snapshots from a ledger that has no tickets. */
     @Test
     void ticketTermsSurviveAnOpeningFromAnOldForwardersTable() {
-        KeptSite.Builder kept = shard.keeper.toMessage().toBuilder();
+        KeptSite.Builder kept = keptWithItsBase();
         kept.getChainBuilder()
                 .getBaseBuilder()
                 .addTicketIssuedUs(77)
@@ -512,7 +521,7 @@ class OpeningTest extends ScriptedChain {
 
     @Test
     void aTermsPrioritySurvivesAForwarderThatDropsIt() {
-        KeptSite.Builder kept = shard.keeper.toMessage().toBuilder();
+        KeptSite.Builder kept = keptWithItsBase();
         SiteSnapshot.Builder base = kept.getChainBuilder().getBaseBuilder();
         base.addTicketIssuedUs(77).addTicketExpiresS(99).addTicketKeyId(1);
         forwarder.disks.add(

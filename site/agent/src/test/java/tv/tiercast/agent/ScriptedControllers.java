@@ -16,8 +16,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.chain.Declared;
+import tv.tiercast.core.chain.SiteFacts;
+import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.link.LinkState;
@@ -323,18 +326,32 @@ final class ScriptedControllers {
                 .toList();
     }
 
+    /** A rebuild for each append would take too long, so it is kept for those that do more than extend the chain. */
+    private void followEnd(SiteAppend append) {
+        for (ChainStep step : append.getStepsList()) {
+            if (step.hasRecord()
+                    && step.getRecord().getParent() == ledger.version()
+                    && Steps.versionOf(step) <= keeper.end().version()) {
+                ledger = Chain.follow(ledger, step);
+            }
+        }
+        if (!SiteFacts.of(ledger).equals(keeper.end())) {
+            ledger = keeper.chain().end();
+        }
+    }
+
     private void store(Link link, SiteAppend append) {
-        long storedVersion = keeper.chain().end().version();
+        long storedVersion = keeper.end().version();
         SiteReceipt receipt = keeper.append(append, (step, rows, before) -> {
             delivered.add(step.hasOpening() ? requestsKeptBy(step.getOpening()) : step.getRecord());
             datedWallMs = rows.getWallMs();
             endedCut = step.hasEndedCut() ? step.getEndedCut() : endedCut;
         });
         send(link, ToSite.newBuilder().setReceipt(receipt));
-        ledger = keeper.chain().end();
+        followEnd(append);
         log.clear();
         log.addAll(delivered);
-        keeper.chain().tail().forEach(step -> log.add(step.getRecord()));
+        keeper.tail().forEach(step -> log.add(step.getRecord()));
         log.stream().filter(record -> record.getVersion() > storedVersion).forEach(this::noteRequests);
     }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.QueryAnswer;
 import tv.tiercast.controller.query.Page;
 import tv.tiercast.controller.query.Query;
+import tv.tiercast.controller.query.Replies;
 import tv.tiercast.controller.query.Reply;
 import tv.tiercast.replication.ClusterStatus;
 
@@ -139,7 +140,7 @@ final class ShardQueries {
 
     static Answer read(QueryAnswer answer) {
         try {
-            return new Answer(Reply.parseFrom(answer.bytes()), answer.controller(), answer.stale());
+            return new Answer(Replies.read(answer.bytes()), answer.controller(), answer.stale());
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("controller " + answer.controller() + " sent a malformed reply", e);
         }

@@ -15,7 +15,7 @@ public final class Formats {
     public static final int ENTRY = 3;
 
     /** The same for a site's image. */
-    public static final int IMAGE = 2;
+    public static final int IMAGE = 3;
 
     /** An image that has a ledger in place of a chain. */
     static final int LEDGER_IMAGE = 1;

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import tv.tiercast.controller.operator.FleetFigures;
+import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.FallbackObstacle;
 
@@ -39,9 +40,12 @@ public final class Counters {
         Objects.requireNonNull(counts.get(counter)).add(amount);
     }
 
-    public void countApplied(SiteRecord record) {
+    public void countApplied(ChainStep step) {
+        SiteRecord record = step.getRecord();
         count(Counter.RECORDS_APPLIED);
-        add(Counter.CHANGES_APPLIED, record.getChangesCount());
+        add(
+                Counter.CHANGES_APPLIED,
+                record.hasCohorts() ? Integer.toUnsignedLong(step.getCounts().getMoved()) : record.getChangesCount());
         if (record.getRefusalsCount() > 0) {
             add(Counter.REFUSALS_APPLIED, record.getRefusalsCount());
         }

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.node;
 
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tv.tiercast.controller.operator.Chronicler;
@@ -12,7 +13,8 @@ public record NodeContext(
         ClusterClock clock,
         LongSupplier wallMs,
         Counters counters,
-        Chronicler chronicler) {
+        Chronicler chronicler,
+        Executor folder) {
 
     public ClusterView fleet() {
         return fleets.get();

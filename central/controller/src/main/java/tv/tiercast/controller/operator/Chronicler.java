@@ -15,7 +15,7 @@ public interface Chronicler {
     Chronicler NONE = new Chronicler() {};
 
     /**
-     * The site has delivered a record. It has a change for each viewer that it moves. After a restart, the log's records come again.
+     * The site has delivered a record. It is not checked, and may have rules for cohorts. After a restart, the log's records come again.
      *
      * @param loggedWallMs when the shard's log took it, which is the same at every replica
      */

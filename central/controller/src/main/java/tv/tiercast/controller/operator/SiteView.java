@@ -1,38 +1,43 @@
 package tv.tiercast.controller.operator;
 
+import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.fit.Shortage;
-import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ports.SitePorts;
+import tv.tiercast.protocol.site.LinkStates;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.protocol.vitals.ViewerDamage;
 
 /** What a {@link QueryHandler} may read of one site. */
 public interface SiteView {
     /** Of what the site is known to have delivered. */
-    default SiteFacts facts() {
-        return SiteFacts.of(ledger());
-    }
+    SiteFacts facts();
 
     /** Of the newest step that is stored. The site may void that instead of delivering it. */
     default SiteFacts unconfirmedFacts() {
-        return SiteFacts.of(unconfirmedLedger());
+        return facts();
     }
 
-    /** The ledger of {@link #facts}, for what takes its viewers. */
-    Ledger ledger();
+    /** Its bytes, for a {@link Rebuild} on another thread. */
+    StoredChain stored();
 
-    /** That of {@link #unconfirmedFacts}. */
-    default Ledger unconfirmedLedger() {
-        return ledger();
+    /** Whether its ledger, its tail or its stories may have this viewer. */
+    default boolean mayKnow(long viewer) {
+        return true;
+    }
+
+    /** How many viewers get no picture, as its owner last counted. */
+    default int dark() {
+        return 0;
     }
 
     /** The ledger's budget, with the declarations and settings that the site has yet to take. */
@@ -65,7 +70,7 @@ public interface SiteView {
                 .build();
     }
 
-    /** Runs the task once the owner has sent fresh {@link #measurements} and said what it has delivered, or after a second. */
+    /** Runs the task once the owner has sent fresh {@link #links} and said what it has delivered, or after a second. */
     default void askOwner(Runnable then) {
         then.run();
     }
@@ -100,8 +105,14 @@ public interface SiteView {
         return Optional.empty();
     }
 
-    /** They count only while {@code isFresh(ledger().owner().getClockId(), siteNowMs())}. */
-    Measurements measurements();
+    /** Its viewers' links, as last heard. */
+    default LinkStates links() {
+        return LinkStates.getDefaultInstance();
+    }
+
+    default boolean hasFreshLinks() {
+        return false;
+    }
 
     /** As its owner last answered a query. */
     default List<ViewerDamage> damaged() {
@@ -118,8 +129,15 @@ public interface SiteView {
 
     Contact contact();
 
-    /** The moves and refusals that this replica still remembers of a viewer, oldest first. */
-    List<ViewerEvent> story(long viewer);
+    /** The {@link SavedStories} from which a rebuild of {@link #stored} tells this viewer's. */
+    default ByteString storiesAbout(long viewer) {
+        return ByteString.EMPTY;
+    }
+
+    /** The viewer's refusals that no record holds, oldest first. */
+    default List<ViewerEvent> localRefusals(long viewer) {
+        return List.of();
+    }
 
     /** What its agent and its forwarder last said of themselves; empty while it is cut off. */
     List<NodeVitals> vitals();

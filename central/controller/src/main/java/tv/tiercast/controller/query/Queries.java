@@ -17,15 +17,10 @@ import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.ledger.LedgerDifference;
 import tv.tiercast.core.ledger.PlannedBudgets;
-import tv.tiercast.core.ledger.RefusedDemand;
 import tv.tiercast.core.lineup.SiteTerms;
-import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.hold.HoldEnd;
 import tv.tiercast.protocol.ledger.Declaration;
-import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /**
  * Answers the queries of query.proto. It runs on a shard's loop, where budget cuts wait for it, so it
@@ -33,7 +28,7 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
  */
 public final class Queries implements QueryHandler {
     private static final int SITES_PER_PAGE = 128;
-    private static final int STORIES_PER_PAGE = 64;
+
     private static final int DECLARATIONS_PER_PAGE = 4096;
     private static final int PORTS_BYTES_PER_PAGE = 128 << 10;
 
@@ -160,10 +155,10 @@ public final class Queries implements QueryHandler {
     }
 
     private static void find(ShardView shard, FindViewer find, Reply.Builder reply) {
-        Consumer<SiteView> trace = site -> trace(shard, site, find.getViewer(), reply);
+        Consumer<SiteView> trace = site -> trace(shard, site, find, reply);
         switch (find.getAmongCase()) {
             case MEMBERS -> members(shard, find, reply, trace);
-            case STORIES -> page(shard, find.getStories(), STORIES_PER_PAGE, reply, trace);
+            case STORIES -> page(shard, find.getStories(), SITES_PER_PAGE, reply, trace);
             default ->
                 one(
                         shard,
@@ -174,33 +169,26 @@ public final class Queries implements QueryHandler {
 
     private static void members(ShardView shard, FindViewer find, Reply.Builder reply, Consumer<SiteView> visit) {
         page(shard, find.getMembers(), SITES_PER_PAGE, reply, site -> {
-            if (newestWith(site, find.getViewer()).contains(find.getViewer())) {
+            if (site.mayKnow(find.getViewer())) {
                 visit.accept(site);
             }
         });
     }
 
-    private static Ledger newestWith(SiteView site, long viewer) {
-        return site.unconfirmedLedger().contains(viewer) ? site.unconfirmedLedger() : site.ledger();
-    }
-
-    private static void trace(ShardView shard, SiteView site, long viewer, Reply.Builder reply) {
+    private static void trace(ShardView shard, SiteView site, FindViewer find, Reply.Builder reply) {
         noteUnreported(site, reply);
-        Ledger ledger = newestWith(site, viewer);
-        int slot = ledger.slotOf(viewer);
-        List<ViewerEvent> events = site.story(viewer);
-        if (slot == Ledger.NONE && events.isEmpty()) {
-            return;
-        }
-        ViewerTrace.Builder trace = reply.addViewersBuilder()
-                .setSite(state(shard, site))
-                .addAllEvents(events)
-                .setUntold(site.isUntold(viewer));
-        site.damaged().stream().filter(each -> each.getViewer() == viewer).forEach(trace::setDamage);
-        if (slot != Ledger.NONE) {
-            trace.setNumber(ledger.number(slot))
-                    .setLink(isFresh(site) ? site.measurements().link(viewer) : LinkState.NONE)
-                    .setPlace(LedgerDifference.placeOf(ledger, slot));
+        long viewer = find.getViewer();
+        List<ViewerEvent> refusals = site.localRefusals(viewer);
+        if (site.mayKnow(viewer) || !refusals.isEmpty()) {
+            ViewerTrace.Builder trace = reply.addViewersBuilder()
+                    .setSite(state(shard, site))
+                    .addAllEvents(refusals)
+                    .setUntold(site.isUntold(viewer))
+                    .setFile(fileOf(site)
+                            .setViewer(viewer)
+                            .setStories(site.storiesAbout(viewer))
+                            .setOnlyIfAdmitted(find.hasMembers()));
+            site.damaged().stream().filter(each -> each.getViewer() == viewer).forEach(trace::setDamage);
         }
     }
 
@@ -225,38 +213,21 @@ public final class Queries implements QueryHandler {
     }
 
     private static SiteCopy copy(ShardView shard, SiteView site, Query query) {
-        Ledger ledger = query.getAsStored() ? site.unconfirmedLedger() : site.ledger();
-        SiteCopy.Builder copy = ledgerAndLinks(site, ledger.snapshot())
+        return SiteCopy.newBuilder()
+                .setFile(fileOf(site).setAsStored(query.getAsStored()))
                 .setState(state(shard, site))
                 .setSiteNowMs(site.siteNowMs())
                 .setDueBudget(site.dueBudget())
-                .addAllRefused(RefusedDemand.of(ledger, site.wallMs()))
-                .addAllSeries(query.getWithSeries() ? site.series() : List.of());
-        if (ledger.owner().getEpoch() == 0 && ledger.size() == 0) {
-            copy.getLedgerBuilder().setBudget(site.dueBudget()); // no other is in force at a site that was never opened
-        }
-        if (site.unconfirmedFacts().version() > ledger.version()) {
-            copy.getLedgerBuilder().addAllUnconfirmed(LedgerDifference.moves(ledger, site.unconfirmedLedger()));
-        }
-        return copy.build();
+                .addAllSeries(query.getWithSeries() ? site.series() : List.of())
+                .build();
     }
 
-    private static SiteCopy.Builder ledgerAndLinks(SiteView site, SiteSnapshot ledger) {
-        SiteCopy.Builder copy = SiteCopy.newBuilder().setLedger(ledger);
-        boolean fresh = isFresh(site);
-        for (int i = 0; i < ledger.getViewerCount(); i++) {
-            int link = site.measurements().link(ledger.getViewer(i));
-            if (fresh) {
-                copy.addLinks(link);
-            } else {
-                copy.addLinks(LinkState.NONE).addOldLinks(link);
-            }
-        }
-        return copy;
-    }
-
-    private static boolean isFresh(SiteView site) {
-        return site.measurements().isFresh(site.facts().owner().getClockId(), site.siteNowMs());
+    private static SiteFile.Builder fileOf(SiteView site) {
+        return SiteFile.newBuilder()
+                .setChain(site.stored())
+                .setLinks(site.links())
+                .setLinksAreFresh(site.hasFreshLinks())
+                .setWallMs(site.wallMs());
     }
 
     /** It makes no pass over the viewers. */
@@ -280,8 +251,8 @@ public final class Queries implements QueryHandler {
         }
         site.steersVideo().ifPresent(state::setSteersVideo);
         state.setWithoutTier(shortage.withoutTier())
-                .setRefused(RefusedDemand.of(site.ledger(), site.wallMs()).size())
-                .setDark(new Darkness(site.vitals()).count(site.ledger()));
+                .setRefused(facts.refusedAt(site.wallMs()))
+                .setDark(site.dark());
         if (facts.budget().hasLinkShare()) {
             state.setLinkShare(facts.budget().getLinkShare());
         }

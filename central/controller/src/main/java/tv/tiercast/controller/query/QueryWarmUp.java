@@ -5,12 +5,13 @@ import java.util.List;
 import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
-import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.core.chain.ChainKeeper;
+import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
-import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -29,7 +30,7 @@ public final class QueryWarmUp {
     private QueryWarmUp() {}
 
     public static void run() {
-        ShardView shard = new MadeUpShard(Lineup.of(BuiltIn.network(1)), new MadeUpSite(ledger(), new Measurements()));
+        ShardView shard = new MadeUpShard(Lineup.of(BuiltIn.network(1)), new MadeUpSite(new ChainKeeper(ledger())));
         Page page = Page.getDefaultInstance();
         FindViewer.Builder find = FindViewer.newBuilder().setViewer(1);
         List<Query.Builder> queries = List.of(
@@ -80,7 +81,17 @@ public final class QueryWarmUp {
         }
     }
 
-    private record MadeUpSite(Ledger ledger, Measurements measurements) implements SiteView {
+    private record MadeUpSite(ChainKeeper keeper) implements SiteView {
+        @Override
+        public SiteFacts facts() {
+            return keeper.delivered();
+        }
+
+        @Override
+        public StoredChain stored() {
+            return keeper.stored();
+        }
+
         @Override
         public long siteNowMs() {
             return 0;
@@ -92,13 +103,8 @@ public final class QueryWarmUp {
         }
 
         @Override
-        public List<ViewerEvent> story(long viewer) {
-            return List.of(ViewerEvent.newBuilder().setVersion(1).build());
-        }
-
-        @Override
         public List<Declaration> declared() {
-            return ledger.budget().getDeclarationsList();
+            return facts().budget().getDeclarationsList();
         }
 
         @Override

@@ -7,7 +7,6 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.LinkStates;
-import tv.tiercast.protocol.site.Survey;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.ViewerDamage;
 
@@ -47,8 +46,9 @@ final class OwnerSurvey {
     private long statesId;
 
     private long statesAgainMs = LONG_AGO;
-    private Measurements measurements = new Measurements();
-    private List<ViewerDamage> damaged = List.of();
+    private LinkStates links = LinkStates.getDefaultInstance();
+    private long linksClockId;
+    private long linksSiteMs;
     private long forgetMs = Long.MAX_VALUE;
 
     OwnerSurvey(SiteLog log, SiteHost host, Consumer<ToSite.Builder> toOwner) {
@@ -93,18 +93,22 @@ final class OwnerSurvey {
         return true;
     }
 
-    Measurements measurements() {
-        return measurements;
+    LinkStates links() {
+        return links;
+    }
+
+    /** Whether those come from this agent, and are young enough to plan with. */
+    boolean isFresh(long ownerClockId, long siteNowMs) {
+        return links.getId() != 0 && linksClockId == ownerClockId && Measurements.isUsable(linksSiteMs, siteNowMs);
     }
 
     List<ViewerDamage> damaged() {
-        return damaged;
+        return links.getDamagedList();
     }
 
     void tick() {
         if (host.nowMs() >= forgetMs) {
-            measurements = new Measurements();
-            damaged = List.of();
+            links = LinkStates.getDefaultInstance();
             forgetMs = Long.MAX_VALUE;
         }
     }
@@ -123,17 +127,10 @@ final class OwnerSurvey {
     private void take(LinkStates states, FromSite message) {
         statesId = 0;
         statesAgainMs = host.nowMs() + servesForMs();
-        measurements = new Measurements();
-        damaged = states.getDamagedList();
         forgetMs = host.nowMs() + KEPT_MS;
-        measurements.accept(
-                message.getClockId(),
-                Survey.newBuilder()
-                        .setFull(true)
-                        .setOldestMeasurementMs(message.getNowMs())
-                        .addAllViewer(states.getViewerList())
-                        .addAllLink(states.getLinkList())
-                        .build());
+        links = states;
+        linksClockId = message.getClockId();
+        linksSiteMs = message.getNowMs();
     }
 
     private long servesForMs() {

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -7,23 +8,25 @@ import tv.tiercast.controller.format.Formats;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.DeclarationSeals;
 import tv.tiercast.controller.operator.LastOpener;
+import tv.tiercast.controller.operator.SavedStories;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.story.FoldedStories;
+import tv.tiercast.controller.story.KnownViewers;
+import tv.tiercast.controller.story.StoryReplay;
 import tv.tiercast.controller.story.ViewerHistory;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.chain.Declared;
-import tv.tiercast.core.chain.HiddenCuts;
+import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.CallClock;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.ledger.LedgerDifference;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.ledger.RejectedRecordException;
-import tv.tiercast.protocol.chain.EndedCut;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
@@ -39,7 +42,7 @@ import tv.tiercast.protocol.ports.SitePorts;
 public final class SiteLog {
     private static final Logger LOG = LoggerFactory.getLogger(SiteLog.class);
 
-    final ViewerHistory history = new ViewerHistory();
+    private final KnownViewers known = new KnownViewers();
     final DeclarationHistory audit = new DeclarationHistory();
     final NewsLog news = new NewsLog();
 
@@ -47,6 +50,13 @@ public final class SiteLog {
 
     /** The ledger while entries of 0.6.0 or earlier are applied to it. The keeper is made anew from it when next asked for. */
     private @Nullable Ledger inherited;
+
+    private ViewerHistory inheritedMoves = new ViewerHistory();
+    private FoldedStories stories = FoldedStories.NONE;
+    private @Nullable Fold fold;
+
+    /** Under which the site has delivered what no ledger takes, as far as this replica has noticed. */
+    private long flawedEpoch = -1;
 
     private SitePorts ports = SitePorts.getDefaultInstance();
     private @Nullable LastOpener restoredOpener;
@@ -75,7 +85,20 @@ public final class SiteLog {
         figureRevision = image.getFigureRevision();
         openedGeneration = image.getGeneration();
         grantedGeneration = Math.max(openedGeneration, image.getGrantedGeneration());
-        history.load(image);
+        if (image.getKept().hasFacts()) {
+            stories = FoldedStories.of(image.getStories());
+            known.load(image.getKnownList());
+        } else {
+            stories = FoldedStories.of(SavedStories.newBuilder()
+                    .addAllRows(image.getHistoryList())
+                    .addAllPlacings(image.getPlacingsList())
+                    .build()
+                    .toByteString());
+            known.replace(
+                    0,
+                    stories.viewersWith(
+                            image.hasKept() ? image.getKept().getChain().getBase() : image.getLedger()));
+        }
         news.load(image.getNews());
         audit.load(image, wallMs);
     }
@@ -100,7 +123,8 @@ public final class SiteLog {
         if (news.noted().getSerializedSize() > 0) {
             image.setNews(news.noted());
         }
-        history.save(image);
+        image.setStories(stories.saved());
+        known.saveTo(image::addKnown);
         return image.build();
     }
 
@@ -115,7 +139,12 @@ public final class SiteLog {
             return;
         }
         SiteRecord record = Formats.recordOf(step);
-        Ledger before = inherited != null ? inherited : base();
+        if (inherited == null) {
+            StoryReplay replay = new StoryReplay(stories.whole());
+            inherited = new Rebuild(keeper.stored(), replay).delivered();
+            inheritedMoves = replay.history();
+        }
+        Ledger before = inherited;
         Budget budgetBefore = before.budget();
         boolean adopts = step.hasAdopted();
         Ledger ledger = adopts ? Ledger.fromSnapshot(step.getAdopted()) : before;
@@ -128,9 +157,9 @@ public final class SiteLog {
         }
         inherited = ledger;
         if (adopts) {
-            history.adopt(step.getAdopted());
+            inheritedMoves.adopt(step.getAdopted());
         }
-        history.add(record, notes, ledger.size());
+        inheritedMoves.add(record, notes, ledger.size());
         if (adopts || record.hasBudget()) {
             budgetVersion = record.getVersion();
             audit.add(budgetBefore, ledger.budget(), record.getWallMs());
@@ -155,17 +184,51 @@ public final class SiteLog {
     }
 
     SiteReceipt append(SiteAppend append, long wallMs, ChainKeeper.Delivery watcher) {
-        return keeper().append(append, (step, inRows, before) -> {
+        return keeper().append(append, wallMs, followsLoss(), (step, record, before) -> {
+            known.add(step);
             if (step.hasOpening()) {
-                onOpened(step.getOpening(), step.getEndedCut(), before, wallMs);
-            } else {
-                history.add(inRows, ViewerHistory.notesOn(inRows, before), before.size());
-                if (inRows.hasBudget()) {
-                    onBudget(inRows.getBudget(), inRows.getVersion(), before, wallMs);
-                }
+                onOpened(step.getOpening(), before, wallMs);
+            } else if (record.hasBudget()) {
+                onBudget(record.getBudget(), record.getVersion(), before, wallMs);
             }
-            watcher.accept(step, inRows, before);
+            watcher.accept(step, record, before);
         });
+    }
+
+    /** Begins a fold if one is due, and takes one that has ended. Returns the flaw that it has found, if any. */
+    @Nullable
+    String fold(Executor folder) {
+        if (fold == null && inherited == null && keeper.isFoldDue()) {
+            fold = new Fold(keeper.beginFold(), delivered().owner().getEpoch(), stories, known.mark());
+            folder.execute(fold);
+        }
+        Fold.Result result = fold == null ? null : fold.result();
+        if (fold == null || result == null) {
+            return null;
+        }
+        keeper.endFold(fold.chain, result.snapshot());
+        stories = result.stories();
+        known.replace(fold.knownMark, result.viewers());
+        flawedEpoch = result.flaw() == null ? flawedEpoch : fold.epoch;
+        fold = null;
+        return result.flaw();
+    }
+
+    /** Whether its owner must open it again, since no rebuild reaches what that has delivered. */
+    boolean isFlawed() {
+        return flawedEpoch == keeper().granted().getEpoch();
+    }
+
+    FoldedStories stories() {
+        keeper();
+        return stories;
+    }
+
+    /** It may err only by saying yes. */
+    boolean mayKnow(long viewer) {
+        boolean[] inTail = {false};
+        keeper().tail().forEach(step -> KnownViewers.forEachIn(step, named -> inTail[0] |= named == viewer));
+        return inTail[0] || known.contains(viewer);
     }
 
     void store(PortsWrite write) {
@@ -217,25 +280,22 @@ public final class SiteLog {
     ChainKeeper keeper() {
         if (inherited != null) {
             keeper = new ChainKeeper(inherited);
+            Fold.Result folded = Fold.Result.of(inherited, inheritedMoves, null);
+            stories = folded.stories();
+            known.replace(known.mark(), folded.viewers());
+            inheritedMoves = new ViewerHistory();
+            fold = null;
             inherited = null;
         }
         return keeper;
     }
 
-    Ledger base() {
-        return keeper().chain().base();
-    }
-
-    Ledger end() {
-        return keeper().chain().end();
-    }
-
     SiteFacts delivered() {
-        return keeper().chain().baseFacts();
+        return keeper().delivered();
     }
 
     SiteFacts stored() {
-        return keeper().chain().endFacts();
+        return keeper().end();
     }
 
     Declared declared() {
@@ -243,7 +303,7 @@ public final class SiteLog {
     }
 
     int site() {
-        return keeper.chain().baseFacts().site();
+        return keeper.delivered().site();
     }
 
     /** Whether the site has yet to be opened since a restore or a recovery, so that the base may be far behind it. */
@@ -281,32 +341,16 @@ public final class SiteLog {
         return origin;
     }
 
-    /** A standby's cut, and requests that an earlier owner left stored, show in no record. */
-    private void onOpened(SiteSnapshot opening, EndedCut endedCut, Ledger before, long wallMs) {
-        if (before.owner().getEpoch() != 0 && !followsLoss()) { // otherwise nobody knows when its viewers came
-            SiteRecord cut = HiddenCuts.over(before, endedCut);
-            Ledger last = cut == null ? before : before.amendedBy(cut.getChangesList());
-            if (cut != null) {
-                history.add(
-                        cut.toBuilder().setWallMs(wallMs).build(), ViewerHistory.notesOn(cut, before), before.size());
-            }
-            SiteRecord moves = SiteRecord.newBuilder()
-                    .setVersion(opening.getVersion())
-                    .setWallMs(wallMs)
-                    .addAllChanges(LedgerDifference.moves(last, base()))
-                    .addAllRefusals(LedgerDifference.refusals(before, base()))
-                    .build();
-            history.add(moves, ViewerHistory.notesOn(moves, before), opening.getViewerCount());
-        }
+    private void onOpened(SiteSnapshot opening, SiteFacts before, long wallMs) {
         restoredOpener = null;
-        history.adopt(opening);
+
         onBudget(opening.getBudget(), opening.getVersion(), before, wallMs);
         if (opening.getOwner().equals(keeper.granted())) {
             openedGeneration = grantedGeneration;
         }
     }
 
-    private void onBudget(Budget budget, long version, Ledger before, long wallMs) {
+    private void onBudget(Budget budget, long version, SiteFacts before, long wallMs) {
         audit.addStarts(before.budget(), budget, wallMs);
         budgetVersion = version;
         if (Budgets.effectiveKbps(budget) != before.budgetKbps()) {

@@ -1,6 +1,6 @@
 package tv.tiercast.controller.site;
 
-import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -18,20 +18,18 @@ import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.query.Queries;
 import tv.tiercast.controller.story.LoadSeries;
 import tv.tiercast.controller.story.SiteReports;
-import tv.tiercast.controller.story.ViewerHistory;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Owner;
@@ -40,6 +38,7 @@ import tv.tiercast.protocol.ports.PortsWrite;
 import tv.tiercast.protocol.ports.SitePorts;
 import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.LinkStates;
 import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.NodeVitals;
@@ -183,6 +182,10 @@ public final class StoredSite implements SiteView {
         }
         afterEntry();
         survey.tick();
+        String flaw = log.fold(host.node().folder());
+        if (flaw != null) {
+            intake.onUnfit(flaw);
+        }
         if (agents.isGrantOnItsWay()) {
             owner.onSignOfLife();
         }
@@ -221,13 +224,18 @@ public final class StoredSite implements SiteView {
     }
 
     @Override
-    public Ledger ledger() {
-        return log.base();
+    public StoredChain stored() {
+        return log.keeper().stored();
     }
 
     @Override
-    public Ledger unconfirmedLedger() {
-        return log.end();
+    public boolean mayKnow(long viewer) {
+        return log.mayKnow(viewer);
+    }
+
+    @Override
+    public int dark() {
+        return isConnected() ? reports.dark() : 0;
     }
 
     @Override
@@ -263,8 +271,13 @@ public final class StoredSite implements SiteView {
     }
 
     @Override
-    public Measurements measurements() {
-        return survey.measurements();
+    public LinkStates links() {
+        return survey.links();
+    }
+
+    @Override
+    public boolean hasFreshLinks() {
+        return survey.isFresh(facts().owner().getClockId(), siteNowMs());
     }
 
     @Override
@@ -339,13 +352,14 @@ public final class StoredSite implements SiteView {
                 summary.getSentKbps());
     }
 
-    /** Events above the ledger's version are those of the tail. */
     @Override
-    public List<ViewerEvent> story(long viewer) {
-        List<ViewerEvent> story = log.history.story(viewer);
-        story.addAll(ViewerHistory.storyIn(
-                Lists.transform(log.keeper().chain().tail(), ChainStep::getRecord), viewer, ledger()));
-        return reports.story(viewer, story);
+    public ByteString storiesAbout(long viewer) {
+        return log.stories().about(viewer);
+    }
+
+    @Override
+    public List<ViewerEvent> localRefusals(long viewer) {
+        return reports.refusalsOf(viewer);
     }
 
     @Override
@@ -405,7 +419,7 @@ public final class StoredSite implements SiteView {
         SiteReceipt receipt;
         try {
             receipt =
-                    log.append(append, wallMs, (step, inRows, before) -> onDelivered(step, inRows, afterLoss, wallMs));
+                    log.append(append, wallMs, (step, record, before) -> onDelivered(step, record, afterLoss, wallMs));
         } catch (RuntimeException e) {
             // Stopping would stop every replica, and again at each start. The owner opens its site again.
             LOG.error("An append of site {} has failed, as it does on every replica", id(), e);
@@ -420,9 +434,7 @@ public final class StoredSite implements SiteView {
         if (receipt.getBroken() == BrokenRule.UNFIT_STEP || receipt.getBroken() == BrokenRule.TOO_FAR_AHEAD) {
             intake.onUnfit(receipt.getDetail());
         }
-        if (receipt.getMiscounted()) {
-            intake.onMiscounted();
-        }
+
         if (log.budgetVersion() != budgetVersion) {
             sample();
         }
@@ -439,13 +451,13 @@ public final class StoredSite implements SiteView {
         }
     }
 
-    private void onDelivered(ChainStep step, SiteRecord inRows, boolean afterLoss, long wallMs) {
+    private void onDelivered(ChainStep step, SiteRecord record, boolean afterLoss, long wallMs) {
         if (step.hasOpening()) {
             host.node().counters().count(Counter.SITES_OPENED);
             host.node().chronicler().onOpening(step.getOpening(), step.getEndedCut(), afterLoss, wallMs);
         } else {
-            host.node().counters().countApplied(inRows);
-            host.node().chronicler().onRecord(inRows, wallMs);
+            host.node().counters().countApplied(step);
+            host.node().chronicler().onRecord(record, wallMs);
         }
     }
 }

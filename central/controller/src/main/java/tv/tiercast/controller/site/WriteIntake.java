@@ -98,7 +98,9 @@ final class WriteIntake {
                     broken(BrokenRule.NOT_THE_OWNER).setOwner(log.keeper().granted()));
             return false;
         }
-        if (host.isLeading() && !demandsOpening(origin, append.getClockId())) {
+        if (host.isLeading() && log.isFlawed()) {
+            refuse(origin, append.getClockId(), broken(BrokenRule.UNFIT_STEP).setDetail("its log cannot be rebuilt"));
+        } else if (host.isLeading() && !demandsOpening(origin, append.getClockId())) {
             queue.addAppend(worthLogging(origin, append));
         }
         return true;
@@ -162,10 +164,6 @@ final class WriteIntake {
     void onUnfit(String detail) {
         host.node().counters().count(Counter.STEPS_REJECTED);
         warn("its agent has written a record that cannot be stored: " + detail);
-    }
-
-    void onMiscounted() {
-        warn("its agent has miscounted a record, which is stored all the same");
     }
 
     /** Only a whole log would make up for what an outdated table lacks. */

@@ -1,6 +1,6 @@
 package tv.tiercast.controller.story;
 
-import java.util.ArrayList;
+import com.google.common.primitives.Ints;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.site.FromSite;
@@ -34,6 +35,7 @@ public final class SiteReports {
     private List<Long> misranked = List.of();
     private boolean listsAllMisranked;
     private long clockId;
+    private int dark;
     private Optional<Boolean> steersVideo = Optional.empty();
     private long keysVersion;
 
@@ -42,6 +44,7 @@ public final class SiteReports {
         if (message.getClockId() != clockId) {
             clockId = message.getClockId();
             vitals = List.of();
+            dark = 0;
         }
         SiteSummary summary = message.getSummary();
         if (message.hasSummary()) {
@@ -51,6 +54,7 @@ public final class SiteReports {
             listsAllMisranked = summary.getOpen() && misranked.size() < SiteProtocol.MOST_MISRANKED;
         }
         if (summary.getVitalsCount() > 0) {
+            dark = Ints.constrainToRange(summary.getDark(), 0, Ledger.MAX_VIEWERS);
             vitals = summary.getVitalsList().stream().limit(KEPT_VITALS).toList();
             vitals.stream()
                     .filter(NodeVitals::hasSteersVideo)
@@ -95,19 +99,17 @@ public final class SiteReports {
         return vitals;
     }
 
-    /** The recorded events in their order, with the viewer's local refusals among them by time. */
-    public List<ViewerEvent> story(long viewer, List<ViewerEvent> recorded) {
-        List<ViewerEvent> story = new ArrayList<>(recorded);
-        for (Refused refused : refusals.values()) {
-            if (refused.viewer == viewer) {
-                int at = story.size();
-                while (at > 0 && story.get(at - 1).getWallMs() > refused.event.getWallMs()) {
-                    at--;
-                }
-                story.add(at, refused.event);
-            }
-        }
-        return story;
+    /** In the order in which they were heard of. */
+    public List<ViewerEvent> refusalsOf(long viewer) {
+        return refusals.values().stream()
+                .filter(refused -> refused.viewer == viewer)
+                .map(Refused::event)
+                .toList();
+    }
+
+    /** As of {@link #vitals}. */
+    public int dark() {
+        return dark;
     }
 
     private void number(long series, LocalRefusal local, long wallMs) {

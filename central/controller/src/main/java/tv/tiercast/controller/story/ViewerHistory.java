@@ -1,11 +1,11 @@
 package tv.tiercast.controller.story;
 
 import com.google.common.collect.Iterables;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import tv.tiercast.controller.operator.SavedStories;
 import tv.tiercast.controller.operator.ViewerEvent;
-import tv.tiercast.controller.wire.SiteImage;
-import tv.tiercast.controller.wire.SiteImageOrBuilder;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
@@ -21,7 +21,7 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 public final class ViewerHistory {
     private static final int ROWS_PER_VIEWER = 4;
     private static final int MIN_ROWS = 1024;
-    private static final int SAVED_ROWS = 256;
+
     private static final int MAX_STORY = 64;
 
     private static final int REASON_SHIFT = 16;
@@ -68,7 +68,7 @@ public final class ViewerHistory {
     }
 
     public void add(SiteRecord record, int[] earlierNotes, int viewers) {
-        int kept = Math.max(MIN_ROWS, ROWS_PER_VIEWER * viewers);
+        int kept = keptRows(viewers);
         long when = record.getWallMs() << WALL_SHIFT;
         for (int i = 0; i < record.getChangesCount(); i++) {
             Change change = record.getChanges(i);
@@ -158,29 +158,35 @@ public final class ViewerHistory {
         return history.story(viewer);
     }
 
-    /**
-     * Only the newest rows go into snapshots, which would otherwise be mostly history. A placing is saved as its
-     * difference from the image's ledger, and from the placing before it, so that its numbers are small.
-     */
-    public void save(SiteImage.Builder image) {
-        rows.forNewest(
-                SAVED_ROWS,
-                (a, b, c, d) -> image.addHistory(a).addHistory(b).addHistory(c).addHistory(d));
-        SiteSnapshot ledger = ledgerOf(image);
+    /** The newest rows, oldest first. */
+    long[] rows(int viewers) {
+        LongArrayList kept = new LongArrayList();
+        rows.forNewest(keptRows(viewers), (a, b, c, d) -> {
+            kept.add(a);
+            kept.add(b);
+            kept.add(c);
+            kept.add(d);
+        });
+        return kept.toLongArray();
+    }
+
+    /** A placing is saved as its difference from the ledger, and from the placing before it, so that its numbers are small. */
+    SavedStories placingsAt(SiteSnapshot ledger) {
+        SavedStories.Builder saved = SavedStories.newBuilder();
         long wallMs = 0;
         for (int i = 0; i < ledger.getViewerCount(); i++) {
             int at = placings.find(ledger.getViewer(i));
             long earlierMs = wallMs;
             wallMs = placings.when(at) >>> WALL_SHIFT;
-            image.addPlacings(placings.what(at) - what(ledger, i))
+            saved.addPlacings(placings.what(at) - what(ledger, i))
                     .addPlacings(wallMs - earlierMs)
                     .addPlacings(placings.when(at) & LOSS_MASK)
                     .addPlacings(Integer.rotateLeft((int) placings.rates(at), NOTE_BITS));
         }
+        return saved.build();
     }
 
-    public void load(SiteImage image) {
-        SiteSnapshot ledger = ledgerOf(image);
+    public void load(SavedStories image, SiteSnapshot ledger) {
         if (image.getPlacingsCount() == SAVED_PER_PLACING * ledger.getViewerCount()) {
             placings = new Placings(ledger.getViewerCount());
             long wallMs = 0;
@@ -197,19 +203,18 @@ public final class ViewerHistory {
         } else {
             adopt(ledger);
         }
-        for (int at = 0; at + RowRing.WIDTH <= image.getHistoryCount(); at += RowRing.WIDTH) {
+        for (int at = 0; at + RowRing.WIDTH <= image.getRowsCount(); at += RowRing.WIDTH) {
             rows.add(
-                    MIN_ROWS,
-                    image.getHistory(at),
-                    image.getHistory(at + 1),
-                    image.getHistory(at + 2),
-                    image.getHistory(at + 3));
+                    Integer.MAX_VALUE,
+                    image.getRows(at),
+                    image.getRows(at + 1),
+                    image.getRows(at + 2),
+                    image.getRows(at + 3));
         }
     }
 
-    /** The ledger that the image's history leads to. */
-    private static SiteSnapshot ledgerOf(SiteImageOrBuilder image) {
-        return image.hasKept() ? image.getKept().getChain().getBase() : image.getLedger();
+    private static int keptRows(int viewers) {
+        return Math.max(MIN_ROWS, ROWS_PER_VIEWER * viewers);
     }
 
     private static boolean isInGroup(Placings placings, int at, int channel, long kbps) {

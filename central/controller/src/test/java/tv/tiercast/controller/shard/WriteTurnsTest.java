@@ -6,13 +6,16 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.controller.wire.ShardEntry;
 import tv.tiercast.controller.wire.SiteWrite;
+import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
@@ -74,7 +77,8 @@ class WriteTurnsTest {
         assertThat(lone.entries)
                 .flatMap(ShardEntry::getWritesList)
                 .flatMap(write -> write.getAppend().getStepsList())
-                .containsExactly(first, second);
+                .extracting(ChainStep::getRecord)
+                .containsExactly(first.getRecord(), second.getRecord());
     }
 
     @Test
@@ -151,7 +155,11 @@ class WriteTurnsTest {
         SiteAppend.Builder append = SiteAppend.newBuilder()
                 .setEpoch(1)
                 .setClockId(1)
-                .addAllSteps(List.of(steps))
+                .addAllSteps(Stream.of(steps)
+                        .map(step -> SiteFacts.of(
+                                        step.hasOpening() ? Ledger.fromSnapshot(step.getOpening()) : new Ledger(site))
+                                .countedIn(step))
+                        .toList())
                 .setDeliveredVersion(FIRST_VERSION);
         lone.shard.onPeerMessage(
                 1,

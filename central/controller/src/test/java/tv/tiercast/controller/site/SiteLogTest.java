@@ -7,8 +7,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.format.Formats;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.story.FoldedStories;
+import tv.tiercast.controller.story.StoryReplay;
 import tv.tiercast.controller.wire.ShardEntry;
 import tv.tiercast.controller.wire.SiteStep;
+import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -37,8 +40,8 @@ class SiteLogTest {
     void aRecordOverBudgetOrOutOfOrderHasNoEffect() {
         log.inherit(1, join(1, 1, 9000));
         log.inherit(2, join(2, 1, 400));
-        assertThat(log.base().version()).isZero();
-        assertThat(log.history.story(1)).isEmpty();
+        assertThat(log.delivered().version()).isZero();
+        assertThat(story(1)).isEmpty();
     }
 
     @Test
@@ -46,7 +49,7 @@ class SiteLogTest {
         for (int version = 1; version <= 5000; version++) {
             log.inherit(version, join(version, 1, 400));
         }
-        assertThat(log.history.story(1))
+        assertThat(story(1))
                 .hasSize(1 + 64) // its join, and the newest
                 .last()
                 .extracting(ViewerEvent::getVersion)
@@ -67,7 +70,7 @@ class SiteLogTest {
                         .setVersion(1)
                         .setWallMs(1_800_000_000_000L)
                         .addRefusals(refusal)));
-        assertThat(log.history.story(9))
+        assertThat(story(9))
                 .containsExactly(ViewerEvent.newBuilder()
                         .setVersion(1)
                         .setWallMs(1_800_000_000_000L)
@@ -112,7 +115,7 @@ class SiteLogTest {
         return new SiteLog(
                 log.image().toBuilder()
                         .clearKept()
-                        .setLedger(log.base().snapshot())
+                        .setLedger(log.keeper().chain().base().snapshot())
                         .clearDeclared()
                         .clearListsDeclared()
                         .build(),
@@ -151,5 +154,11 @@ class SiteLogTest {
 
     private static SiteStep step(SiteRecord.Builder record) {
         return SiteStep.newBuilder().setRecord(record.build().toByteString()).build();
+    }
+
+    private List<ViewerEvent> story(long viewer) {
+        StoryReplay replay = new StoryReplay(FoldedStories.parse(log.stories().about(viewer)));
+        assertThat(new Rebuild(log.keeper().stored(), replay).flaw()).isNull();
+        return replay.history().story(viewer);
     }
 }

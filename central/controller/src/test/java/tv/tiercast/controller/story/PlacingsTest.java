@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.controller.operator.SavedStories;
 import tv.tiercast.controller.operator.ViewerEvent;
-import tv.tiercast.controller.wire.SiteImage;
-import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Change;
@@ -77,15 +76,13 @@ class PlacingsTest {
         assertThat(history.story(1)).containsExactly(lowering);
     }
 
-    private SiteImage.Builder image() {
-        SiteImage.Builder image = SiteImage.newBuilder().setKept(new ChainKeeper(ledger).toMessage());
-        history.save(image);
-        return image;
+    private SavedStories.Builder image() {
+        return FoldedStories.parse(FoldedStories.of(history, ledger.snapshot()).saved()).toBuilder();
     }
 
-    private static ViewerHistory loaded(SiteImage.Builder image) {
+    private ViewerHistory loaded(SavedStories.Builder image) {
         ViewerHistory loaded = new ViewerHistory();
-        loaded.load(image.build());
+        loaded.load(image.build(), ledger.snapshot());
         return loaded;
     }
 

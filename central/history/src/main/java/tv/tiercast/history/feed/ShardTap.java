@@ -9,8 +9,6 @@ import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.chain.Steps;
-import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.ledger.LedgerImage;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.history.feed.wire.AlarmChange;
 import tv.tiercast.history.feed.wire.DeliveredStep;
@@ -19,6 +17,7 @@ import tv.tiercast.history.feed.wire.OwnRefusal;
 import tv.tiercast.history.feed.wire.ShardLook;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.EndedCut;
+import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -126,7 +125,7 @@ public final class ShardTap implements Chronicler {
         for (SiteView site : view.sites()) {
             SiteFacts facts = site.facts();
             if (versions.get(facts.site()) != facts.version()) {
-                boolean sent = copied < COPIED_VIEWERS_PER_TICK && !spool.isHalfFull() && copy(site.ledger());
+                boolean sent = copied < COPIED_VIEWERS_PER_TICK && !spool.isHalfFull() && copy(site.stored());
                 versions.set(facts.site(), sent ? facts.version() : NOT_FOLLOWED);
                 copied += 1 + facts.viewers();
                 look.setMissedRecords(look.getMissedRecords() || facts.version() > 0); // a new site has had none
@@ -148,10 +147,9 @@ public final class ShardTap implements Chronicler {
         return sentLineup != null;
     }
 
-    private boolean copy(Ledger ledger) {
-        LedgerImage image = ledger.capture();
+    private boolean copy(StoredChain stored) {
         return spool.offerLarge(
-                BYTES_PER_VIEWER * ledger.size(), () -> FeedNote.newBuilder().setCopy(image.toSnapshot()));
+                stored.getSerializedSize(), () -> FeedNote.newBuilder().setCopy(stored));
     }
 
     private static FeedNote.Builder noteOf(ChainStep step, boolean afterLoss, long loggedWallMs) {

@@ -20,6 +20,7 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.history.feed.wire.DeliveredStep;
@@ -32,7 +33,7 @@ import tv.tiercast.history.store.HistoryTable;
 import tv.tiercast.history.store.RowWriter;
 import tv.tiercast.history.store.TableFiles;
 import tv.tiercast.protocol.chain.ChainStep;
-import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.chain.StoredChain;
 
 /** Reads a controller's notes, and writes rows. One thread owns it. What it cannot write is lost, and its coverage says so. */
 public final class FleetFollower {
@@ -137,9 +138,10 @@ public final class FleetFollower {
         }
     }
 
-    private void onCopy(SiteSnapshot copy) {
-        lostSites.remove(copy.getSite());
-        follow(copy.getSite(), follower -> follower.startFrom(Ledger.fromSnapshot(copy)));
+    private void onCopy(StoredChain copy) {
+        Ledger ledger = new Rebuild(copy).delivered();
+        lostSites.remove(ledger.site());
+        site(ledger.site()).startFrom(ledger);
     }
 
     private void follow(int site, Consumer<SiteFollower> change) {

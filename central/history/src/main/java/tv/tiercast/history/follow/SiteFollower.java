@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tv.tiercast.core.chain.HiddenCuts;
+import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.core.ledger.Epochs;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.history.feed.wire.AlarmChange;
@@ -67,7 +68,8 @@ final class SiteFollower {
         rollCallVersion = Long.MAX_VALUE; // everyone has a new number, moved or not
     }
 
-    void onRecord(SiteRecord record, long loggedMs) {
+    void onRecord(SiteRecord delivered, long loggedMs) {
+        SiteRecord record = Rebuild.inRows(ledger, delivered);
 
         lastRecordMs = Math.min(loggedMs, Math.max(lastRecordMs, record.getWallMs()));
         Consumer<PastEvent.Builder> events = dated(lastRecordMs, loggedMs);

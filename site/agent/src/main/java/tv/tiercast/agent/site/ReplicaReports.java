@@ -1,12 +1,15 @@
 package tv.tiercast.agent.site;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.ShardRoute;
+import tv.tiercast.core.fit.Darkness;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.SiteSummary;
+import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** What a site sends to every replica: its agent's hellos, and its owner's summaries. */
 final class ReplicaReports {
@@ -84,7 +87,7 @@ final class ReplicaReports {
             summary.setRefusalSeries(site.incarnation);
         }
         if (++summaries % SiteVitals.ONE_IN == 0) {
-            summary.addAllVitals(site.vitals.list());
+            addVitals(summary);
         }
         FromSite news = header().setSummary(summary).build();
         for (ControllerLink replica : site.shard().replicas()) {
@@ -103,9 +106,13 @@ final class ReplicaReports {
         replica.send(relay ? message.toBuilder().setRelay(true).build() : message);
     }
 
+    private SiteSummary.Builder addVitals(SiteSummary.Builder summary) {
+        List<NodeVitals> vitals = site.vitals.list();
+        return summary.addAllVitals(vitals).setDark(new Darkness(vitals).count(site.delivered()));
+    }
+
     private FromSite whole(SiteSummary.Builder summary) {
-        summary.clearVitals()
-                .addAllVitals(site.vitals.list())
+        addVitals(summary.clearVitals())
                 .clearLocalRefusals()
                 .addAllLocalRefusals(site.audience.localRefusals().all());
         return header().setSummary(summary).build();

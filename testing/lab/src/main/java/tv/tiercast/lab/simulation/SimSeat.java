@@ -18,6 +18,7 @@ import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.QueryAnswer;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.lab.conduct.Leaders;
 import tv.tiercast.lab.conduct.OperatorSeat;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -50,8 +51,9 @@ final class SimSeat implements OperatorSeat {
 
     /** The simulated controllers' only query. */
     static byte[] answerWithLedger(ShardView shard, byte[] site) {
-        return Objects.requireNonNull(shard.site(Ints.fromByteArray(site)))
-                .ledger()
+        return new Rebuild(Objects.requireNonNull(shard.site(Ints.fromByteArray(site)))
+                        .stored())
+                .delivered()
                 .snapshot()
                 .toByteArray();
     }

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import tv.tiercast.checker.history.Granted;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.Stored;
+import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.CutRecord;
 import tv.tiercast.core.ledger.Ledger;
@@ -27,6 +28,7 @@ import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** What {@link ChainWatch} has seen of one site. */
 final class WatchedChain {
@@ -143,9 +145,6 @@ final class WatchedChain {
         if (receipt.hasDeclared()) {
             onDeclared(receipt.getDeclared());
         }
-        if (receipt.getMiscounted()) {
-            problems.accept("its owner's counts are not those of a replica's ledger");
-        }
         switch (receipt.getBroken()) {
             case HISTORY_LOST -> {
                 // After a loss this also asks a site to report. The next grant shows whether more has been lost.
@@ -195,17 +194,21 @@ final class WatchedChain {
         }
     }
 
+    private static SiteSnapshot baseOf(StoredChain chain) {
+        return new Rebuild(chain).delivered().snapshot();
+    }
+
     private static long endOf(StoredChain chain) {
         return chain.getTailList().stream()
                 .mapToLong(Steps::versionOf)
-                .reduce(chain.getBase().getVersion(), Math::max);
+                .reduce(baseOf(chain).getVersion(), Math::max);
     }
 
     private List<Decision> decisionsOf(StoredChain chain) {
-        Ledger ledger = Ledger.fromSnapshot(chain.getBase());
+        Ledger ledger = Ledger.fromSnapshot(baseOf(chain));
         List<Decision> decisions = new ArrayList<>();
         decisions.add(Decision.newBuilder()
-                .setSnapshot(chain.getBase())
+                .setSnapshot(baseOf(chain))
                 .setBudgetKbps(ledger.budgetKbps())
                 .build());
         for (ChainStep step : chain.getTailList()) {

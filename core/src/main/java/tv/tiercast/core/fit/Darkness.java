@@ -1,4 +1,4 @@
-package tv.tiercast.controller.query;
+package tv.tiercast.core.fit;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

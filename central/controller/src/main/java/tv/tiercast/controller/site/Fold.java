@@ -1,0 +1,61 @@
+package tv.tiercast.controller.site;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.story.FoldedStories;
+import tv.tiercast.controller.story.StoryReplay;
+import tv.tiercast.controller.story.ViewerHistory;
+import tv.tiercast.core.chain.Rebuild;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.chain.StoredChain;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+
+/**
+ * Makes a site's new snapshot and stories from the former ones and the steps since. Each replica folds by itself, away from
+ * the shard's loop. That changes no answer, so replicas need not agree on when.
+ */
+final class Fold implements Runnable {
+    /** @param flaw why the site's steps end early, if they do */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Result(
+            ByteString snapshot,
+            FoldedStories stories,
+            long[] viewers,
+            @Nullable String flaw) {
+        static Result of(Ledger ledger, ViewerHistory history, @Nullable String flaw) {
+            SiteSnapshot snapshot = ledger.snapshot();
+            if (flaw != null) {
+                history.adopt(snapshot); // it may have had a part of the flawed step
+            }
+            FoldedStories stories = FoldedStories.of(history, snapshot);
+            return new Result(snapshot.toByteString(), stories, stories.viewersWith(snapshot), flaw);
+        }
+    }
+
+    final StoredChain chain;
+    final long epoch;
+    final int knownMark;
+    private final FoldedStories stories;
+    private volatile @Nullable Result result;
+
+    Fold(StoredChain chain, long epoch, FoldedStories stories, int knownMark) {
+        this.chain = chain;
+        this.epoch = epoch;
+        this.stories = stories;
+        this.knownMark = knownMark;
+    }
+
+    @Override
+    public void run() {
+        StoryReplay replay = new StoryReplay(stories.whole());
+        Rebuild rebuilt = new Rebuild(chain, replay);
+
+        result = Result.of(rebuilt.delivered(), replay.history(), rebuilt.flaw());
+    }
+
+    /** Null until it has run. */
+    @Nullable
+    Result result() {
+        return result;
+    }
+}

@@ -1,0 +1,62 @@
+package tv.tiercast.controller.story;
+
+import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import tv.tiercast.protocol.chain.ChainStep;
+
+/** The viewers that a site's snapshot, stories or delivered steps name, so that a search rebuilds only the sites that have one. */
+public final class KnownViewers {
+    private long[] folded = {};
+
+    /** Since the fold, in their order. */
+    private final LongArrayList named = new LongArrayList(0);
+
+    /** Takes what {@link #saveTo} has given. */
+    public void load(List<Long> saved) {
+        folded = Longs.toArray(saved);
+        Arrays.sort(folded);
+    }
+
+    public void saveTo(LongConsumer saved) {
+        Arrays.stream(folded).forEach(saved);
+        named.forEach(saved);
+    }
+
+    public void add(ChainStep step) {
+        forEachIn(step, named::add);
+    }
+
+    public boolean contains(long viewer) {
+        return Arrays.binarySearch(folded, viewer) >= 0 || named.contains(viewer);
+    }
+
+    /** For {@link #replace}. */
+    public int mark() {
+        return named.size();
+    }
+
+    /** Takes a fold's viewers, which are in order, in place of all that were named before the mark. */
+    public void replace(int mark, long[] viewers) {
+        folded = viewers;
+        named.removeElements(0, mark);
+        named.trim();
+    }
+
+    public static void forEachIn(ChainStep step, LongConsumer viewers) {
+        for (int i = 0; i < step.getOpening().getViewerCount(); i++) {
+            viewers.accept(step.getOpening().getViewer(i));
+        }
+        for (int i = 0; i < step.getOpening().getRefusalsCount(); i++) {
+            viewers.accept(step.getOpening().getRefusals(i).getRefusal().getViewer());
+        }
+        for (int i = 0; i < step.getRecord().getChangesCount(); i++) {
+            viewers.accept(step.getRecord().getChanges(i).getViewer());
+        }
+        for (int i = 0; i < step.getRecord().getRefusalsCount(); i++) {
+            viewers.accept(step.getRecord().getRefusals(i).getViewer());
+        }
+    }
+}

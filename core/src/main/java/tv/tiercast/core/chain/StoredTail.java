@@ -1,0 +1,92 @@
+package tv.tiercast.core.chain;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import tv.tiercast.protocol.chain.BrokenRule;
+import tv.tiercast.protocol.chain.ChainStep;
+
+/** The steps that a replica has stored and that are not known to be delivered, with the facts that each leads to. */
+final class StoredTail {
+    record Link(ChainStep step, SiteFacts facts) {}
+
+    private final List<Link> links = new ArrayList<>(2);
+    private SiteFacts delivered;
+    private int bytes;
+
+    StoredTail(SiteFacts delivered) {
+        this.delivered = delivered;
+    }
+
+    SiteFacts delivered() {
+        return delivered;
+    }
+
+    SiteFacts end() {
+        return links.isEmpty() ? delivered : links.get(links.size() - 1).facts;
+    }
+
+    List<ChainStep> steps() {
+        return Lists.transform(links, Link::step);
+    }
+
+    int size() {
+        return links.size();
+    }
+
+    int bytes() {
+        return bytes;
+    }
+
+    /** As {@link Chain#isInReach}, so that a rebuild can follow all that is stored. */
+    boolean isInReach(long version) {
+        if (version == delivered.version() || version == end().version()) {
+            return true;
+        }
+        int count = countThrough(version);
+        return count > 0 && bytesOfFirst(count) <= Chain.NEAR_BYTES;
+    }
+
+    /** An opening follows what is delivered. */
+    SiteFacts parentOf(ChainStep step) {
+        long parent = step.hasOpening() ? delivered.version() : step.getRecord().getParent();
+        if (!isInReach(parent)) {
+            throw new BrokenRuleException(BrokenRule.UNKNOWN_PARENT, "version " + parent + " is not kept");
+        }
+        return parent == delivered.version() ? delivered : links.get(countThrough(parent) - 1).facts;
+    }
+
+    /** Drops all that follows the step's parent, and adds the step. */
+    void add(ChainStep step, SiteFacts facts) {
+        int kept = step.hasOpening() ? 0 : countThrough(step.getRecord().getParent());
+        if (kept < links.size()) {
+            links.subList(kept, links.size()).clear();
+            bytes = bytesOfFirst(kept);
+        }
+        links.add(new Link(step, facts));
+        bytes += step.getSerializedSize();
+    }
+
+    /** Takes the first step as delivered. */
+    ChainStep advance() {
+        Link first = links.remove(0);
+        delivered = first.facts;
+        bytes -= first.step.getSerializedSize();
+        return first.step;
+    }
+
+    /** How many steps lead to this version; 0 if it is not in the tail. */
+    int countThrough(long version) {
+        int count = version > delivered.version() ? links.size() : 0;
+        while (count > 0 && links.get(count - 1).facts.version() != version) {
+            count--;
+        }
+        return count;
+    }
+
+    private int bytesOfFirst(int steps) {
+        return links.subList(0, steps).stream()
+                .mapToInt(link -> link.step.getSerializedSize())
+                .sum();
+    }
+}
