@@ -1,5 +1,10 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.core.chain.Rebuild;
+import tv.tiercast.controller.query.SiteAlarm;
+import tv.tiercast.controller.site.SiteLog;
+import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.site.StoredSite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -70,9 +75,53 @@ class FoldedSiteTest {
                         .hasSize(ledger.contains(viewer) ? 1 : 0);
             }
         }
-        assertThat(cluster.<Integer>read(0, 0, site -> site.stored().getSerializedSize()))
-                .as("what is held of 720 records")
-                .isLessThan(20_000);
+        cluster.run(45_000);
+        assertThat(heldBytes()).as("what is held of 720 records").isLessThan(20_000);
+    }
+
+    @Test
+    void aFoldThatIsDueWaitsForABurstToEnd() {
+        while (heldBytes() < 20_000) {
+            agent.store(agent.join(1, 1 + (int) (agent.version % 10)));
+            agent.deliver();
+        }
+        cluster.run(3_000);
+        assertThat(heldBytes()).isGreaterThanOrEqualTo(20_000);
+
+        cluster.run(40_000);
+        assertThat(heldBytes()).isLessThan(5_000);
+    }
+
+    @Test
+    void aQuietSitesFlawIsFoundAndRaisesAnAlarm() throws Exception {
+        agent.store(Steps.of(agent.next().addChanges(Change.newBuilder().setViewer(99).setChannel(1)).build()));
+        agent.deliver();
+        assertThat(isAlarmed()).isFalse();
+
+        cluster.run(320_000);
+
+        assertThat(isAlarmed()).isTrue();
+        assertThat(cluster.<Boolean>read(0, 0, site -> new SiteLog(((StoredSite) site).log().image(), 0).image().hasFlaw()))
+                .as("it is in a snapshot")
+                .isTrue();
+        assertThat(agent.deliver().getBroken()).isEqualTo(BrokenRule.UNFIT_STEP);
+    }
+
+    /** All that a replica may hold of a site must fit in a query's answer, and in a grant. */
+    @Test
+    void theLargestSiteIsStillReadAndHandedOn() throws Exception {
+        agent.renews = agent;
+        agent.open(Ledger.MAX_VIEWERS);
+        cluster.run(1_000);
+        agent.open(Ledger.MAX_VIEWERS);
+        agent.store(agent.opening(Ledger.MAX_VIEWERS - 1));
+
+        for (int at = 0; at < 3; at++) {
+            assertThat(cluster.reply(at, 0, Query.newBuilder().setCopy(0)).getCopy().getLedger().getViewerCount())
+                    .isEqualTo(Ledger.MAX_VIEWERS);
+        }
+        agent.claim();
+        assertThat(new Rebuild(agent.grant.getChain()).chain().end().size()).isEqualTo(Ledger.MAX_VIEWERS - 1);
     }
 
     @Test
@@ -98,6 +147,14 @@ class FoldedSiteTest {
                         .getLedger()
                         .getViewerCount())
                 .isEqualTo(6);
+    }
+
+    private int heldBytes() {
+        return cluster.read(0, 0, site -> site.stored().getSerializedSize());
+    }
+
+    private boolean isAlarmed() throws Exception {
+        return SiteAlarm.LOG_FLAWED.standsAt(cluster.state(0, 0), cluster.read(0, 0, SiteView::wallMs));
     }
 
     private List<ViewerTrace> find(FindViewer.Builder find) throws Exception {

@@ -1,5 +1,6 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.core.chain.Steps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -114,7 +115,7 @@ class StoredChainTest {
         successor.claim();
 
         assertThat(new Rebuild(successor.grant.getChain()).delivered().size()).isEqualTo(20);
-        assertThat(successor.grant.getChain().getTailList())
+        assertThat(Steps.parsed(successor.grant.getChain().getTailList()))
                 .extracting(ChainStep::getRecord)
                 .containsExactly(undelivered.getRecord());
         assertThat(successor.grant.getOwner().getReplaced())

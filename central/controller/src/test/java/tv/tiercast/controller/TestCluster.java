@@ -1,5 +1,7 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.chain.StoredStep;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -79,8 +81,8 @@ final class TestCluster {
 
     private final Chronicler chronicler = new Chronicler() {
         @Override
-        public void onRecord(SiteRecord record, long loggedWallMs) {
-            chronicled.add(record);
+        public void onRecord(StoredStep record, long lateWallMs, long loggedWallMs) {
+            chronicled.add(Steps.dated(Steps.parse(record.bytes()).getRecord(), lateWallMs));
         }
     };
     private final List<Member> members;

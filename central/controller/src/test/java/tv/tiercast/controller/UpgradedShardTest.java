@@ -1,5 +1,7 @@
 package tv.tiercast.controller;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.TestCluster.declaration;
 
@@ -52,13 +54,13 @@ class UpgradedShardTest {
         plan(Work.of(
                 Budgets.take(logged.budget(), declaration(2, 8_000).setCall(6).build())));
         SiteImage.Builder image = log.image().toBuilder();
-        SavedStories stories = FoldedStories.parse(image.getStories());
+        SavedStories stories = image.getStories();
         cluster.foundFrom((fromItsSnapshot
                         ? image.setFormat(1)
                                 .clearStories()
                                 .clearKnown()
                                 .addAllHistory(stories.getRowsList())
-                                .addAllPlacings(stories.getPlacingsList())
+                                .mergeFrom(placingsOf(stories))
                                 .clearKept()
                                 .setLedger(logged.snapshot())
                         : image)
@@ -83,6 +85,12 @@ class UpgradedShardTest {
         assertThat(after.owns()).as("with no wait for the old owner's silence").isTrue();
         assertThat(after.ledger.size()).isEqualTo(20);
         assertThat(after.ledger.budgetKbps()).isEqualTo(8_000);
+    }
+
+    /** A packed field is its numbers' bytes. */
+    private static ByteString placingsOf(SavedStories stories) {
+        UnknownFieldSet.Field packed = UnknownFieldSet.Field.newBuilder().addLengthDelimited(stories.getPlacings()).build();
+        return UnknownFieldSet.newBuilder().addField(SiteImage.PLACINGS_FIELD_NUMBER, packed).build().toByteString();
     }
 
     private static SiteRequest join(int viewer) {

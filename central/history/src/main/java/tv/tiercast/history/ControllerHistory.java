@@ -1,5 +1,6 @@
 package tv.tiercast.history;
 
+import tv.tiercast.core.chain.StoredStep;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -195,8 +196,8 @@ public final class ControllerHistory implements AutoCloseable {
         }
 
         @Override
-        public void onRecord(SiteRecord record, long loggedWallMs) {
-            tap().onRecord(record, loggedWallMs);
+        public void onRecord(StoredStep record, long lateWallMs, long loggedWallMs) {
+            tap().onRecord(record, lateWallMs, loggedWallMs);
         }
 
         @Override

@@ -320,7 +320,7 @@ class KeptHistoryTest {
             SiteRecord unfit = three.unheard(0, SiteRecord.newBuilder().addChanges(join(5000, 1, 400))).toBuilder()
                     .setBudget(Budgets.of(1))
                     .build();
-            three.tell(chronicler -> chronicler.onRecord(unfit, three.wallMs));
+            three.tell(chronicler -> chronicler.onRecord(ThreeHistories.stored(unfit), 0, three.wallMs));
             assertThat(three.ask().gaps()).hasSize(1);
             three.pass(70);
 
@@ -368,7 +368,7 @@ class KeptHistoryTest {
             if (second > 60) {
                 ledger.apply(
                         SiteRecord.newBuilder().setVersion(ledger.version() + 1).build());
-                tap.onRecord(idle.setVersion(ledger.version()).build(), START_MS + second * 1000L);
+                tap.onRecord(ThreeHistories.stored(idle.setVersion(ledger.version()).build()), 0, START_MS + second * 1000L);
             }
             tap.onTick(shard, START_MS + second * 1000L, true, true);
         }

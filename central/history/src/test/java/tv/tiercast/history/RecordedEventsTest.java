@@ -318,7 +318,7 @@ class RecordedEventsTest {
                 .addChanges(move(7, 1, 400, Reason.BUDGET))
                 .build();
         three.ledgers[0] = Chain.follow(three.ledgers[0], Steps.of(cut));
-        three.tell(chronicler -> chronicler.onRecord(cut, three.wallMs));
+        three.tell(chronicler -> chronicler.onRecord(ThreeHistories.stored(cut), 0, three.wallMs));
         three.pass(1);
 
         assertThat(three.ask().stream(START_MS + 10_000, three.wallMs, 9))
@@ -357,7 +357,7 @@ class RecordedEventsTest {
         SiteRecord zap = three.unheard(0, SiteRecord.newBuilder().addChanges(join(7, 3, 400))).toBuilder()
                 .setWallMs(three.wallMs - 30)
                 .build();
-        three.tell(chronicler -> chronicler.onRecord(zap, three.wallMs));
+        three.tell(chronicler -> chronicler.onRecord(ThreeHistories.stored(zap), 0, three.wallMs));
         three.pass(1);
 
         assertThat(storyOf(7)).extracting(PastEvent::getKind).containsExactly(Kind.JOINED, Kind.MOVED, Kind.TUNED);

@@ -1,5 +1,7 @@
 package tv.tiercast.history;
 
+import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.chain.StoredStep;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -134,7 +136,13 @@ final class ThreeHistories implements AutoCloseable {
 
     void commit(int site, SiteRecord.Builder made) {
         SiteRecord record = unheard(site, made);
-        tell(chronicler -> chronicler.onRecord(record, record.getWallMs()));
+        tell(chronicler -> chronicler.onRecord(stored(record), 0, record.getWallMs()));
+    }
+
+    /** As a replica has it. A record that names no parent follows the version before it. */
+    static StoredStep stored(SiteRecord record) {
+        long parent = record.getParent() == 0 ? record.getVersion() - 1 : record.getParent();
+        return new StoredStep(Steps.of(record.toBuilder().setParent(parent).build()).toByteString());
     }
 
     /** As when a replica is sent a snapshot in place of the records. */

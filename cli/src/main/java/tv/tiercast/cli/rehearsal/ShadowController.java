@@ -1,5 +1,6 @@
 package tv.tiercast.cli.rehearsal;
 
+import tv.tiercast.core.chain.Steps;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -113,7 +114,7 @@ final class ShadowController implements LinkHandler {
         if (message.hasAppend()) {
             send(ToSite.newBuilder()
                     .setReceipt(keeper.append(
-                            message.getAppend(), (step, dated, before) -> ledger = Chain.follow(ledger, step))));
+                            message.getAppend(), (step, lateWallMs, before) -> ledger = Chain.follow(ledger, Steps.parse(step.bytes())))));
             if (uncut == null && ledger.size() == ShadowViewers.COUNT) {
                 uncut = ledger.snapshot();
             }

@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -261,15 +262,15 @@ final class Appender {
     }
 
     /** A leader takes no more in one append, and a repeat brings the rest. */
-    private static List<ChainStep> takenAtOnce(List<ChainStep> steps) {
+    private static List<ByteString> takenAtOnce(List<ChainStep> steps) {
         long bytes = 0;
         for (int count = 0; count < steps.size(); count++) {
             bytes += steps.get(count).getSerializedSize();
             if (bytes > StepLimits.MAX_STEP_BYTES && count > 0) {
-                return steps.subList(0, count);
+                return Steps.encoded(steps.subList(0, count));
             }
         }
-        return steps;
+        return Steps.encoded(steps);
     }
 
     /** Of the unstored steps. */

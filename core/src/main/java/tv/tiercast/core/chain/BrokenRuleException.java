@@ -3,7 +3,7 @@ package tv.tiercast.core.chain;
 import tv.tiercast.protocol.chain.BrokenRule;
 
 /** A step that a chain will not take. The chain is unchanged. */
-final class BrokenRuleException extends RuntimeException {
+public final class BrokenRuleException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     private final BrokenRule rule;

@@ -94,7 +94,6 @@ public final class Chain {
      * Drops all that follows the step's parent, and adds the step. Or throws {@link BrokenRuleException}.
      *
      * @param step its version is above the end's, by a bounded amount
-     *
      */
     void add(ChainStep step) {
         try {
@@ -136,7 +135,7 @@ public final class Chain {
         Entry first = tail.remove(0);
         ChainStep step = first.step;
         baseFacts = first.facts;
-        tailBytes -= step.getSerializedSize();
+        tailBytes -= Steps.uncountedBytes(step);
         if (Steps.needsCopy(step)) {
             base = follow(base, step);
         } else {
@@ -195,7 +194,7 @@ public final class Chain {
 
             end.applyChecked(record);
             tail.add(new Entry(step, SiteFacts.of(end), null));
-            tailBytes += step.getSerializedSize();
+            tailBytes += Steps.uncountedBytes(step);
             return;
         }
         Ledger next = new Ledger(parent);
@@ -213,7 +212,7 @@ public final class Chain {
 
     private int bytesOfFirst(int steps) {
         return tail.subList(0, steps).stream()
-                .mapToInt(entry -> entry.step.getSerializedSize())
+                .mapToInt(entry -> Steps.uncountedBytes(entry.step))
                 .sum();
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -29,26 +30,16 @@ public final class ChainKeeper {
     /** Hears of each step as it becomes part of the base, from which no void can take it back. */
     @FunctionalInterface
     public interface Delivery {
-        /** The record is the step's, with about the time of its delivery. The keeper's facts are those after it. */
-        void accept(ChainStep step, SiteRecord dated, SiteFacts before);
+        /**
+         * The keeper's facts are those after the step.
+         *
+         * @param lateWallMs when a record was delivered, if that was long after it was planned; or else 0
+         */
+        void accept(StoredStep step, long lateWallMs, SiteFacts before);
     }
-
-    /** A fold costs some of the steps' time for the snapshot, and a reader the steps' time. So the two are of a size. */
-    private static final int STEP_BYTES_PER_SNAPSHOT_BYTE = 2;
-
-    private static final int LEAST_FOLDED_BYTES = 16 << 10;
-
-    /** A site's bytes must fit in a grant. */
-    private static final int MOST_FOLDED_BYTES = 2 << 20;
-
-    /** Cuts and voids are small, but a rebuild copies the ledger for each. */
-    private static final int MOST_FOLDED_COPIES = 32;
 
     private final StoredTail tail;
     private final SiteBytes bytes;
-
-    /** The ledgers, only for as long as steps come without counts, as those in a log of 0.7.0 do. */
-    private @Nullable Chain reckoned;
 
     // The last budget that was found within the last declarations.
     private @Nullable Budget obedient;
@@ -70,15 +61,12 @@ public final class ChainKeeper {
 
     public ChainKeeper(KeptSite kept) {
         StoredChain stored = kept.getChain();
-        bytes = new SiteBytes(
-                stored.hasBase() ? stored.getBase().toByteString() : stored.getSnapshot(), stored.getDeliveredList());
-        tail = new StoredTail(
-                kept.hasFacts() ? SiteFacts.of(kept.getFacts()) : SiteFacts.of(Ledger.fromSnapshot(stored.getBase())));
-        for (ChainStep step : stored.getTailList()) {
-            ChainStep counted = counted(step);
-            tail.add(counted, tail.parentOf(counted).after(counted));
+        bytes = new SiteBytes(stored.getSnapshot(), stored.getDeliveredList());
+        tail = new StoredTail(SiteFacts.of(kept.getFacts()));
+        for (ByteString encoded : stored.getTailList()) {
+            StoredStep step = new StoredStep(encoded);
+            tail.add(step, tail.parentOf(step).after(step));
         }
-        reckoned = null;
         granted = kept.getGranted();
         firstVersion = kept.getFirstVersion();
         declared = new Declared(kept.getDeclared());
@@ -107,13 +95,13 @@ public final class ChainKeeper {
     }
 
     /** The steps between the two, as a view. */
-    public List<ChainStep> tail() {
+    public List<StoredStep> tail() {
         return tail.steps();
     }
 
     /** For a {@link Rebuild}, on any thread. It copies no bytes. */
     public StoredChain stored() {
-        return bytes.toMessage().addAllTail(tail.steps()).build();
+        return bytes.toMessage().addAllTail(Lists.transform(tail.steps(), StoredStep::bytes)).build();
     }
 
     /** A rebuild, which takes a millisecond or more. */
@@ -121,24 +109,26 @@ public final class ChainKeeper {
         return new Rebuild(stored()).chain();
     }
 
-    /** Whether the delivered steps have outgrown the snapshot. Sites differ in that, so that their folds are spread out. */
-    public boolean isFoldDue() {
-        long due = Ints.constrainToRange(
-                STEP_BYTES_PER_SNAPSHOT_BYTE * bytes.snapshotBytes(), LEAST_FOLDED_BYTES, MOST_FOLDED_BYTES);
-        return unfoldedCopies > MOST_FOLDED_COPIES
-                || bytes.stepBytes() > due * (12 + delivered().site() * 7 % 9) / 16;
+    /** Of the steps that were delivered after the snapshot. */
+    public long unfoldedBytes() {
+        return bytes.stepBytes();
     }
 
-    /** What is delivered so far, from which any thread may make a new snapshot. One fold is made at a time. */
+    /** How many of those cost a rebuild a whole ledger, as cuts and voids do, however small they are. */
+    public int unfoldedCopies() {
+        return unfoldedCopies;
+    }
+
+    /** What is delivered so far, from which any thread may make a new snapshot. Only the newest fold may be ended. */
     public StoredChain beginFold() {
         bytes.closePage();
         unfoldedCopies = 0;
         return bytes.toMessage().build();
     }
 
-    /** Takes the snapshot of that chain in its place. It changes nothing that a rebuild makes. */
-    public void endFold(StoredChain folded, ByteString snapshot) {
-        bytes.replace(folded.getDeliveredCount(), snapshot);
+    /** Takes the snapshot of that chain, which had so many pages, in its place. It changes nothing that a rebuild makes. */
+    public void endFold(int pages, ByteString snapshot) {
+        bytes.replace(pages, snapshot);
     }
 
     public Owner granted() {
@@ -180,7 +170,7 @@ public final class ChainKeeper {
         }
         long endEpoch = end().owner().getEpoch();
         if (endEpoch == 0 || endEpoch != claim.getWholeTableEpoch()) {
-            grant.setChain(bytes.sinceOpening(delivered().site()).addAllTail(tail.steps()));
+            grant.setChain(bytes.sinceOpening(delivered().site()).addAllTail(Lists.transform(tail.steps(), StoredStep::bytes)));
         }
         return grant.setFirstVersion(firstVersion)
                 .setDeclared(declared.message())
@@ -199,16 +189,14 @@ public final class ChainKeeper {
      * @param afterLoss whether the site has yet to be opened since a loss of history
      */
     public SiteReceipt append(SiteAppend append, long wallMs, boolean afterLoss, Delivery watcher) {
-        Delivery onDelivered = (step, dated, before) -> {
-            KeptStep.Builder delivered = KeptStep.newBuilder().setStep(step);
-            if (step.hasOpening()) {
-                delivered.setLoggedWallMs(wallMs).setAfterLoss(afterLoss);
-            } else if (dated.getWallMs() != step.getRecord().getWallMs()) {
-                delivered.setLateWallMs(dated.getWallMs());
+        Delivery onDelivered = (step, lateWallMs, before) -> {
+            KeptStep.Builder kept = KeptStep.newBuilder().setStep(step.bytes()).setLateWallMs(lateWallMs);
+            if (step.isOpening()) {
+                kept.setLoggedWallMs(wallMs).setAfterLoss(afterLoss);
             }
-            bytes.add(delivered.build());
-            unfoldedCopies += Steps.needsCopy(step) ? 1 : 0;
-            watcher.accept(step, dated, before);
+            bytes.add(kept.build(), step.isOpening());
+            unfoldedCopies += step.needsCopy() ? 1 : 0;
+            watcher.accept(step, lateWallMs, before);
         };
         SiteReceipt.Builder receipt =
                 SiteReceipt.newBuilder().setAsker(append.getClockId()).setInquiry(append.getInquiry());
@@ -222,9 +210,9 @@ public final class ChainKeeper {
             return receipt.setBroken(BrokenRule.HISTORY_LOST).build();
         }
         try {
-            for (ChainStep step : append.getStepsList()) {
+            for (int i = 0; i < append.getStepsCount(); i++) {
                 followDelivery(append, onDelivered);
-                store(step, append, onDelivered);
+                store(new StoredStep(append.getSteps(i)), append, onDelivered);
             }
         } catch (BrokenRuleException e) {
             receipt.setBroken(e.rule()).setDetail(String.valueOf(e.getMessage()));
@@ -245,58 +233,40 @@ public final class ChainKeeper {
                 || (append.getEpoch() == granted.getEpoch() && !isGranted(append.getClockId()));
     }
 
-    /** Why this step can never be stored, as far as that shows without a ledger; null if it may be. */
-    public @Nullable String objectionTo(ChainStep step) {
-        try {
-            StepLimits.checkAlone(step, delivered().site(), granted);
-            return step.hasCounts() ? null : "it has no counts";
-        } catch (BrokenRuleException e) {
-            return e.getMessage();
-        }
+    /** Throws {@link BrokenRuleException} if the step can never be stored, as far as that shows without its chain. */
+    public void checkAlone(StoredStep step) {
+        StepLimits.checkAlone(step, delivered().site(), granted);
     }
 
-    private void store(ChainStep step, SiteAppend append, Delivery onDelivered) {
-        long version = Steps.versionOf(step);
-        if (version <= end().version() || version < firstVersion) {
-            return; // it is stored already, or was voided
+    /** Whether a step of this version is stored already, or was voided. */
+    boolean isPast(long version) {
+        return version <= end().version() || version < firstVersion;
+    }
+
+    /** Whether a step is too far ahead of what it follows, since a rebuild goes through each version between. */
+    boolean isTooFarAhead(StoredStep step) {
+        long parent = step.isOpening() ? newestVersion() : step.parent();
+        return Long.compareUnsigned(step.version() - parent, VersionSpans.ACCEPTED) > 0;
+    }
+
+    private void store(StoredStep step, SiteAppend append, Delivery onDelivered) {
+        if (isPast(step.version())) {
+            return;
         }
-        long parent = step.hasRecord() ? step.getRecord().getParent() : newestVersion();
-        if (step.hasRecord() && !tail.isInReach(parent)) {
-            advanceTo(parent, append, onDelivered); // its owner has waited for it to be delivered
+        if (!step.isOpening() && !tail.isInReach(step.parent())) {
+            advanceTo(step.parent(), append, onDelivered); // its owner has waited for it to be delivered
         }
-        if (Long.compareUnsigned(version - parent, VersionSpans.ACCEPTED) > 0) {
-            throw new BrokenRuleException(BrokenRule.TOO_FAR_AHEAD, "version " + version + " is too far ahead");
+        if (isTooFarAhead(step)) {
+            throw new BrokenRuleException(BrokenRule.TOO_FAR_AHEAD, "version " + step.version() + " is too far ahead");
         }
         StepLimits.check(step, tail, granted, declared.revision());
-        ChainStep counted = counted(step);
-        SiteFacts parentFacts = tail.parentOf(counted);
-        SiteFacts facts = parentFacts.after(counted);
-        try {
-            StepLimits.checkCounts(facts);
-            boolean mayCut = step.hasOpening()
-                    || (step.getRecord().hasBudget() && step.getRecord().getThroughSeq() == 0);
-            if (!mayCut || facts.budgetKbps() >= parentFacts.loadKbps()) {
-                requireDeclared(facts);
-            }
-        } catch (BrokenRuleException e) {
-            reckoned = null;
-            throw e;
+        SiteFacts parent = tail.parentOf(step);
+        SiteFacts facts = parent.after(step);
+        StepLimits.checkCounts(facts);
+        if (!step.mayCut() || facts.budgetKbps() >= parent.loadKbps()) {
+            requireDeclared(facts);
         }
-        tail.add(counted, facts);
-    }
-
-    private ChainStep counted(ChainStep step) {
-        if (step.hasCounts()) {
-            reckoned = null;
-            return step;
-        }
-        Chain chain = reckoned == null ? chain() : reckoned;
-        reckoned = chain;
-        if (step.hasRecord()) {
-            StepLimits.checkOn(chain.parentOf(step.getRecord()), step.getRecord());
-        }
-        chain.add(step);
-        return chain.countedEnd();
+        tail.add(step, facts);
     }
 
     /** The declarations bind every step but a cut, which lowers the load. */
@@ -324,22 +294,19 @@ public final class ChainKeeper {
     private void advanceTo(long version, SiteAppend append, Delivery onDelivered) {
         for (int left = tail.countThrough(version); left > 0; left--) {
             SiteFacts before = delivered();
-            ChainStep step = tail.advance();
-            onDelivered.accept(step, step.hasOpening() ? step.getRecord() : dated(step.getRecord(), append), before);
-        }
-        if (reckoned != null) {
-            reckoned.advanceTo(version);
+            StoredStep step = tail.advance();
+            onDelivered.accept(step, step.isOpening() ? 0 : lateWallMs(step.version(), append), before);
         }
     }
 
-    private static SiteRecord dated(SiteRecord record, SiteAppend append) {
+    private static long lateWallMs(long version, SiteAppend append) {
         for (int i = 0; i < Math.min(append.getLateCount(), StepLimits.MAX_TAIL_STEPS); i++) {
             LateInstall late = append.getLate(i);
-            if (late.getFirstVersion() <= record.getVersion() && record.getVersion() <= late.getLastVersion()) {
-                return record.toBuilder().setWallMs(late.getWallMs()).build();
+            if (late.getFirstVersion() <= version && version <= late.getLastVersion()) {
+                return late.getWallMs();
             }
         }
-        return record;
+        return 0;
     }
 
     /** An owner that 0.5.0 named has no first version, and was granted nothing. */

@@ -31,7 +31,7 @@ public final class Rebuild {
         /** The record has a change for each viewer that it moves, and about the time of its delivery. */
         default void onRecord(SiteRecord inRows, Ledger before) {}
 
-        default void onOpening(KeptStep opening, Ledger before, Ledger opened) {}
+        default void onOpening(ChainStep opening, KeptStep kept, Ledger before, Ledger opened) {}
     }
 
     private final StoredChain stored;
@@ -44,7 +44,7 @@ public final class Rebuild {
     public Rebuild(StoredChain stored, Watcher watcher) {
         this.stored = stored;
         try {
-            SiteSnapshot snapshot = stored.hasBase() ? stored.getBase() : SiteSnapshot.parseFrom(stored.getSnapshot());
+            SiteSnapshot snapshot = SiteSnapshot.parseFrom(stored.getSnapshot());
             delivered = Ledger.fromSnapshot(snapshot);
             watcher.onStart(snapshot);
             for (ByteString page : stored.getDeliveredList()) {
@@ -71,8 +71,9 @@ public final class Rebuild {
     public Chain chain() {
         if (chain == null) {
             chain = new Chain(delivered);
-            for (ChainStep step : stored.getTailList()) {
+            for (ByteString encoded : stored.getTailList()) {
                 try {
+                    ChainStep step = Steps.parse(encoded);
                     if (step.hasRecord()) {
                         StepLimits.checkOn(chain.parentOf(step.getRecord()), step.getRecord());
                     }
@@ -99,18 +100,12 @@ public final class Rebuild {
                 : record;
     }
 
-    static SiteRecord dated(SiteRecord record, long lateWallMs) {
-        return lateWallMs == 0
-                ? record
-                : record.toBuilder().setWallMs(lateWallMs).build();
-    }
-
     private void take(KeptStep next, Watcher watcher) {
-        ChainStep step = next.getStep();
         try {
+            ChainStep step = Steps.parse(next.getStep());
             if (step.hasOpening()) {
                 Ledger opened = Ledger.fromSnapshot(step.getOpening());
-                watcher.onOpening(next, delivered, opened);
+                watcher.onOpening(step, next, delivered, opened);
                 delivered = opened;
                 flaw = null;
                 miscount = null;
@@ -121,7 +116,7 @@ public final class Rebuild {
                 miscount = "version " + Steps.versionOf(step) + " is miscounted";
             }
         } catch (RuntimeException e) {
-            flaw = "version " + Steps.versionOf(step) + ": " + e.getMessage();
+            flaw = flaw != null ? flaw : "the step after version " + delivered.version() + ": " + e.getMessage();
         }
     }
 
@@ -144,11 +139,11 @@ public final class Rebuild {
                 // The site's quota has charged it for this copy by its counts.
                 throw new BrokenRuleException(BrokenRule.UNFIT_STEP, "it is miscounted");
             }
-            watcher.onRecord(dated(cut == null ? record : cut.inRows(delivered), lateWallMs), delivered);
+            watcher.onRecord(Steps.dated(cut == null ? record : cut.inRows(delivered), lateWallMs), delivered);
             delivered = after;
         } else {
             delivered.check(List.of(record));
-            watcher.onRecord(dated(record, lateWallMs), delivered);
+            watcher.onRecord(Steps.dated(record, lateWallMs), delivered);
             delivered.applyChecked(record);
         }
     }

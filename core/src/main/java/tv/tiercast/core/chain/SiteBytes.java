@@ -31,19 +31,15 @@ final class SiteBytes {
         this.stepBytes = sizeOf(pages);
     }
 
-    int snapshotBytes() {
-        return snapshot.size();
-    }
-
     long stepBytes() {
         return stepBytes;
     }
 
-    void add(KeptStep step) {
+    void add(KeptStep step, boolean opens) {
         int size = CodedOutputStream.computeMessageSizeNoTag(step);
-        if (used + size > open.length || step.getStep().hasOpening()) {
+        if (used + size > open.length || opens) {
             closePage();
-            openingPage = step.getStep().hasOpening() ? pages.size() : openingPage;
+            openingPage = opens ? pages.size() : openingPage;
             open = new byte[Math.max(PAGE_BYTES, size)];
         }
         try {

@@ -57,7 +57,7 @@ public record SiteFacts(
     }
 
     static SiteFacts of(ChainStep saved) {
-        return of(new Ledger(saved.getOpening().getSite())).after(saved);
+        return opened(saved.getOpening(), saved.getCounts());
     }
 
     ChainStep toMessage() {
@@ -77,25 +77,20 @@ public record SiteFacts(
     }
 
     /** The facts after a step that follows these, by its owner's word. */
-    SiteFacts after(ChainStep step) {
-        if (step.hasOpening()) {
-            SiteSnapshot opening = step.getOpening();
-            return with(
-                    step,
-                    opening.getOwner(),
-                    opening.getConfigVersion(),
-                    opening.getBudget(),
-                    Budgets.effectiveKbps(opening.getBudget()),
-                    SavedHolds.savedPartOf(opening.getHolds()));
+    SiteFacts after(StoredStep step) {
+        if (step.isOpening()) {
+            return of(step.opening());
         }
-        SiteRecord record = step.getRecord();
-        return with(
-                step,
-                record.hasOwner() ? record.getOwner() : owner,
-                record.getConfigVersion() != 0 ? record.getConfigVersion() : configVersion,
-                record.hasBudget() ? record.getBudget() : budget,
-                record.hasBudget() ? Budgets.effectiveKbps(record.getBudget()) : budgetKbps,
-                SavedHolds.savedAfter(holds, record));
+        SiteRecord terms = step.terms();
+        return counted(
+                site,
+                step.version(),
+                terms.hasOwner() ? terms.getOwner() : owner,
+                step.configVersion() != 0 ? step.configVersion() : configVersion,
+                terms.hasBudget() ? terms.getBudget() : budget,
+                terms.hasBudget() ? Budgets.effectiveKbps(terms.getBudget()) : budgetKbps,
+                SavedHolds.savedAfter(holds, terms),
+                step.counts());
     }
 
     /** The step that has led to these facts, with their counts. */
@@ -112,11 +107,23 @@ public record SiteFacts(
                 .build();
     }
 
-    private SiteFacts with(ChainStep step, Owner by, long underConfig, Budget under, long underKbps, Holds held) {
-        StepCounts counts = step.getCounts();
+    private static SiteFacts opened(SiteSnapshot opening, StepCounts counts) {
+        return counted(
+                opening.getSite(),
+                opening.getVersion(),
+                opening.getOwner(),
+                opening.getConfigVersion(),
+                opening.getBudget(),
+                Budgets.effectiveKbps(opening.getBudget()),
+                SavedHolds.savedPartOf(opening.getHolds()),
+                counts);
+    }
+
+    private static SiteFacts counted(
+            int site, long version, Owner by, long underConfig, Budget under, long underKbps, Holds held, StepCounts counts) {
         return new SiteFacts(
                 site,
-                Steps.versionOf(step),
+                version,
                 by,
                 underConfig,
                 under,

@@ -50,16 +50,15 @@ public final class StepLimits {
      *
      * @param revision the newest that was committed
      */
-    static void check(ChainStep step, StoredTail tail, Owner owner, long revision) {
+    static void check(StoredStep step, StoredTail tail, Owner owner, long revision) {
         checkAlone(step, tail.delivered().site(), owner);
         require(
-                Long.compareUnsigned(budgetOf(step).getRevision(), revision) <= 0,
+                Long.compareUnsigned(step.budget().getRevision(), revision) <= 0,
                 "its budget has a revision that was never committed");
-        if (step.hasRecord()) {
-            require(tail.bytes() + step.getSerializedSize() <= MAX_TAIL_BYTES, "too many bytes are not delivered");
+        if (!step.isOpening()) {
+            require(tail.bytes() + step.uncountedBytes() <= MAX_TAIL_BYTES, "too many bytes are not delivered");
             require(
-                    tail.parentOf(step).owner().equals(owner)
-                            && !step.getRecord().hasOwner(),
+                    tail.parentOf(step).owner().equals(owner) && !step.terms().hasOwner(),
                     "only an opening changes the owner");
             require(tail.size() < MAX_TAIL_STEPS, "too many steps are not delivered");
         }
@@ -80,42 +79,25 @@ public final class StepLimits {
     }
 
     /** The part of the check that needs no chain, so that a leader can make it before it proposes the step. */
-    static void checkAlone(ChainStep step, int site, Owner owner) {
-        require(step.hasOpening() || step.hasRecord(), "it is of an unknown kind");
-        require(step.getSerializedSize() <= MAX_STEP_BYTES, "it has over " + MAX_STEP_BYTES + " bytes");
+    static void checkAlone(StoredStep step, int site, Owner owner) {
+        require(step.uncountedBytes() <= MAX_STEP_BYTES, "it has over " + MAX_STEP_BYTES + " bytes");
+        require(step.hasCounts(), "it has no counts");
+        require(step.site() == site, "it is for another site");
         require(
-                budgetOf(step).getSerializedSize() <= MAX_BUDGET_BYTES,
+                step.budget().getSerializedSize() <= MAX_BUDGET_BYTES,
                 "its budget has over " + MAX_BUDGET_BYTES + " bytes");
-        Holds holds = step.hasOpening()
-                ? step.getOpening().getHolds()
-                : step.getRecord().getHolds();
+        Holds holds = step.isOpening() ? step.opening().getOpening().getHolds() : step.terms().getHolds();
         require(holds.getSerializedSize() <= MAX_HOLDS_BYTES, "its holds have over " + MAX_HOLDS_BYTES + " bytes");
-        if (step.hasOpening()) {
-            checkOpening(step.getOpening(), site, owner);
-            return;
+        if (step.isOpening()) {
+            checkOpening(step.opening().getOpening(), owner);
         }
-        SiteRecord record = step.getRecord();
-        require(record.getSite() == site, "it is for another site");
-        int rows = record.getChangesCount()
-                + record.getRefusalsCount()
-                + record.getIdleLeavesCount()
-                + record.getRenewalsCount();
+    }
+
+    static void checkRows(int rows) {
         require(rows <= 2 * Ledger.MAX_VIEWERS, "it has too many rows");
-        record.getRefusalsList().forEach(StepLimits::checkKept);
-        record.getIdleLeavesList().forEach(StepLimits::checkKept);
-        record.getChangesList().forEach(change -> checkPort(change.getTicket().getPort()));
-        record.getRenewalsList()
-                .forEach(renewal -> checkPort(renewal.getTicket().getPort()));
     }
 
-    private static Budget budgetOf(ChainStep step) {
-        return step.hasOpening()
-                ? step.getOpening().getBudget()
-                : step.getRecord().getBudget();
-    }
-
-    private static void checkOpening(SiteSnapshot opening, int site, Owner owner) {
-        require(opening.getSite() == site, "it is for another site");
+    private static void checkOpening(SiteSnapshot opening, Owner owner) {
         require(opening.getOwner().equals(owner), "it names another owner");
         requireRoom(opening.getViewerCount(), opening.getDeviceNamesCount());
         opening.getDeviceNamesList().forEach(StepLimits::checkDevice);
@@ -123,8 +105,15 @@ public final class StepLimits {
         opening.getDeparturesList().forEach(StepLimits::checkKept);
     }
 
-    /** The part of the check that needs the ledger, which a replica leaves to its readers. */
+    /** The part of the check that needs the rows or the ledger, which a replica leaves to its readers. */
     static void checkOn(Ledger parent, SiteRecord record) {
+        checkRows(record.getChangesCount()
+                + record.getRefusalsCount()
+                + record.getIdleLeavesCount()
+                + record.getRenewalsCount());
+        record.getRefusalsList().forEach(StepLimits::checkKept);
+        record.getIdleLeavesList().forEach(StepLimits::checkKept);
+        record.getRenewalsList().forEach(renewal -> checkPort(renewal.getTicket().getPort()));
         require(
                 !record.hasCohorts() || (long) parent.groups().limit() * parent.deviceCount() <= MAX_COHORTS,
                 "the site has too many cohorts");
@@ -132,6 +121,7 @@ public final class StepLimits {
         int viewers = parent.size();
         Set<String> newDevices = new HashSet<>();
         for (Change change : record.getChangesList()) {
+            checkPort(change.getTicket().getPort());
             viewers += (change.getGone() ? 0 : 1) - (parent.contains(change.getViewer()) ? 1 : 0);
             if (Priorities.isValid(change.getPriority()) && !hasDevice(parent, change.getDevice())) {
                 checkDevice(change.getDevice());
@@ -167,7 +157,7 @@ public final class StepLimits {
         require(devices <= MAX_DEVICES, "the site would have too many devices");
     }
 
-    private static void require(boolean holds, String otherwise) {
+    static void require(boolean holds, String otherwise) {
         if (!holds) {
             throw new BrokenRuleException(BrokenRule.UNFIT_STEP, otherwise);
         }

@@ -1,5 +1,11 @@
 package tv.tiercast.core.chain;
 
+import tv.tiercast.protocol.chain.BrokenRule;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.common.collect.Lists;
 import java.util.List;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.ChainStep;
@@ -24,24 +30,53 @@ public final class Steps {
                 : step.getRecord().getVersion();
     }
 
-    /** Whether any is a record with a budget. */
-    public static boolean changeBudget(List<ChainStep> steps) {
-        for (int i = 0; i < steps.size(); i++) {
-            if (steps.get(i).getRecord().hasBudget()) {
-                return true;
-            }
+    /** Throws {@link BrokenRuleException} if the bytes are no step. */
+    public static ChainStep parse(ByteString step) {
+        try {
+            return ChainStep.parseFrom(step);
+        } catch (InvalidProtocolBufferException e) {
+            throw malformed(e);
         }
-        return false;
     }
 
-    /** How many of a ledger's rows a chain visits to take the step, beside those that the step names. */
-    public static int rowsVisited(ChainStep step, SiteFacts site) {
-        if (needsCopy(step)) {
-            return Math.max(
-                    site.viewers(),
-                    Math.min(Ledger.MAX_VIEWERS, step.getCounts().getViewers()));
+    public static List<ChainStep> parsed(List<ByteString> steps) {
+        return steps.stream().map(Steps::parse).toList();
+    }
+
+    /** As they go in an append. It is a view. */
+    public static List<ByteString> encoded(List<ChainStep> steps) {
+        return Lists.transform(steps, ChainStep::toByteString);
+    }
+
+    /** Whether any is a record with a budget, as far as they can be read. */
+    public static boolean changeBudget(List<ByteString> steps) {
+        try {
+            for (int i = 0; i < steps.size(); i++) {
+                if (new StoredStep(steps.get(i)).changesBudget()) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (BrokenRuleException refusedLater) {
+            return false;
         }
-        return step.getRecord().hasBudget() ? site.groups() : 0;
+    }
+
+    /** The record as of about the time of its delivery. The time is 0 if it was not late. */
+    public static SiteRecord dated(SiteRecord record, long lateWallMs) {
+        return lateWallMs == 0 ? record : record.toBuilder().setWallMs(lateWallMs).build();
+    }
+
+    static BrokenRuleException malformed(IOException cause) {
+        return new BrokenRuleException(BrokenRule.UNFIT_STEP, "it is malformed: " + cause.getMessage());
+    }
+
+    /** An owner's chain has its steps without counts, and a replica's with them. Both must agree on what is in reach. */
+    static int uncountedBytes(ChainStep step) {
+        return step.getSerializedSize()
+                - (step.hasCounts()
+                        ? CodedOutputStream.computeMessageSize(ChainStep.COUNTS_FIELD_NUMBER, step.getCounts())
+                        : 0);
     }
 
     /** Whether a chain must copy or build a whole ledger to take it. */

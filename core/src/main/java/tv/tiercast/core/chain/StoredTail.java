@@ -8,7 +8,7 @@ import tv.tiercast.protocol.chain.ChainStep;
 
 /** The steps that a replica has stored and that are not known to be delivered, with the facts that each leads to. */
 final class StoredTail {
-    record Link(ChainStep step, SiteFacts facts) {}
+    record Link(StoredStep step, SiteFacts facts) {}
 
     private final List<Link> links = new ArrayList<>(2);
     private SiteFacts delivered;
@@ -26,7 +26,7 @@ final class StoredTail {
         return links.isEmpty() ? delivered : links.get(links.size() - 1).facts;
     }
 
-    List<ChainStep> steps() {
+    List<StoredStep> steps() {
         return Lists.transform(links, Link::step);
     }
 
@@ -48,8 +48,8 @@ final class StoredTail {
     }
 
     /** An opening follows what is delivered. */
-    SiteFacts parentOf(ChainStep step) {
-        long parent = step.hasOpening() ? delivered.version() : step.getRecord().getParent();
+    SiteFacts parentOf(StoredStep step) {
+        long parent = step.isOpening() ? delivered.version() : step.parent();
         if (!isInReach(parent)) {
             throw new BrokenRuleException(BrokenRule.UNKNOWN_PARENT, "version " + parent + " is not kept");
         }
@@ -57,21 +57,21 @@ final class StoredTail {
     }
 
     /** Drops all that follows the step's parent, and adds the step. */
-    void add(ChainStep step, SiteFacts facts) {
-        int kept = step.hasOpening() ? 0 : countThrough(step.getRecord().getParent());
+    void add(StoredStep step, SiteFacts facts) {
+        int kept = step.isOpening() ? 0 : countThrough(step.parent());
         if (kept < links.size()) {
             links.subList(kept, links.size()).clear();
             bytes = bytesOfFirst(kept);
         }
         links.add(new Link(step, facts));
-        bytes += step.getSerializedSize();
+        bytes += step.uncountedBytes();
     }
 
     /** Takes the first step as delivered. */
-    ChainStep advance() {
+    StoredStep advance() {
         Link first = links.remove(0);
         delivered = first.facts;
-        bytes -= first.step.getSerializedSize();
+        bytes -= first.step.uncountedBytes();
         return first.step;
     }
 
@@ -86,7 +86,7 @@ final class StoredTail {
 
     private int bytesOfFirst(int steps) {
         return links.subList(0, steps).stream()
-                .mapToInt(link -> link.step.getSerializedSize())
+                .mapToInt(link -> link.step.uncountedBytes())
                 .sum();
     }
 }

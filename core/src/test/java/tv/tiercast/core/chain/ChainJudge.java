@@ -93,7 +93,7 @@ final class ChainJudge {
     }
 
     void onWritten(SiteAppend append) {
-        for (ChainStep step : append.getStepsList()) {
+        for (ChainStep step : Steps.parsed(append.getStepsList())) {
             ChainStep earlier = written.putIfAbsent(Steps.versionOf(step), step);
             require(earlier == null || earlier.equals(step), "a version was used twice", Steps.versionOf(step));
             if (earlier == null && step.hasOpening()) {
@@ -127,7 +127,7 @@ final class ChainJudge {
         require(broken != BrokenRule.UNFIT_STEP && broken != BrokenRule.TOO_FAR_AHEAD, "an honest step broke", receipt);
         count(Case.OVER_THE_DECLARED, broken == BrokenRule.OVER_THE_DECLARED);
         ChainKeeper keeper = site.shard.keeper;
-        for (ChainStep step : append.getStepsList()) {
+        for (ChainStep step : Steps.parsed(append.getStepsList())) {
             long version = Steps.versionOf(step);
             if (version > beforeVersion && version <= site.shard.end().version()) {
                 site.time.tell("stored", version, "after", step.getRecord().getParent());

@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -171,24 +172,32 @@ class ChainKeeperTest extends ScriptedChain {
         }
         assertThat(append(crowd).getBroken()).isEqualTo(BrokenRule.NO_RULE_BROKEN);
 
-        SiteReceipt receipt = append(next().setBudget(Budgets.of(1)).setCohorts(CohortRules.getDefaultInstance()));
+        SiteRecord.Builder cut = next().setBudget(shard.end().budget()).setCohorts(CohortRules.getDefaultInstance());
 
-        assertThat(receipt.getDetail()).contains("too many cohorts");
+        assertThat(objectionTo(cut)).contains("too many cohorts");
     }
 
     @ParameterizedTest
     @MethodSource
-    void anUnfitRecordChangesNothing(SiteRecord.Builder unfit) {
-        KeptSite before = shard.keeper.toMessage();
-
-        SiteReceipt receipt = append(next().mergeFrom(unfit.build()));
-
-        assertThat(receipt.getBroken()).isEqualTo(BrokenRule.UNFIT_STEP);
-        assertThat(receipt.getDetail()).isNotEmpty();
-        assertThat(shard.keeper.toMessage()).isEqualTo(before);
+    void aRecordWithUnfitTermsIsRefused(SiteRecord.Builder unfit) {
+        assertThat(refusalOf(next().mergeFrom(unfit.build()))).isNotEmpty();
     }
 
-    static Stream<SiteRecord.Builder> anUnfitRecordChangesNothing() {
+    static Stream<SiteRecord.Builder> aRecordWithUnfitTermsIsRefused() {
+        return Stream.of(
+                SiteRecord.newBuilder().setSite(ModelSite.ID + 1),
+                SiteRecord.newBuilder().setBudget(Budgets.of(1)),
+                SiteRecord.newBuilder().setBudget(Budgets.of(100_000).toBuilder().setRevision(1_000)),
+                SiteRecord.newBuilder().setOwner(Owner.newBuilder().setEpoch(9)));
+    }
+
+    @ParameterizedTest
+    @MethodSource
+    void aRecordWithUnfitRowsChangesNoLedger(SiteRecord.Builder unfit) {
+        assertThat(objectionTo(next().mergeFrom(unfit.build()))).isNotEmpty();
+    }
+
+    static Stream<SiteRecord.Builder> aRecordWithUnfitRowsChangesNoLedger() {
         SiteRecord.Builder crowd = SiteRecord.newBuilder();
         LongStream.rangeClosed(1, Ledger.MAX_VIEWERS).forEach(n -> crowd.addChanges(joining(100 + n)));
         SiteRecord.Builder devices = SiteRecord.newBuilder();
@@ -197,11 +206,6 @@ class ChainKeeperTest extends ScriptedChain {
         return Stream.of(
                 crowd,
                 devices,
-                SiteRecord.newBuilder().setSite(ModelSite.ID + 1),
-                SiteRecord.newBuilder().setBudget(Budgets.of(1)),
-                SiteRecord.newBuilder()
-                        .setBudget(Budgets.of(100_000).toBuilder().setRevision(1_000)),
-                SiteRecord.newBuilder().setOwner(Owner.newBuilder().setEpoch(9)),
                 SiteRecord.newBuilder().addChanges(joining(50).setDevice("x".repeat(101))),
                 SiteRecord.newBuilder().addIdleLeaves(Departure.newBuilder().setUnknownFields(unknownField(1_000))),
                 SiteRecord.newBuilder().addRefusals(Refusal.newBuilder().setDevice("x".repeat(1_000))),
@@ -230,15 +234,47 @@ class ChainKeeperTest extends ScriptedChain {
     }
 
     private SiteReceipt append(SiteRecord.Builder record) {
+        return store(report().addSteps(encoded(Steps.of(record.build()))).build());
+    }
+
+    private SiteAppend.Builder report() {
         Owner writer = shard.base().owner();
-        ChainStep step = Steps.of(record.build());
-        return shard.keeper.append(
-                SiteAppend.newBuilder()
-                        .setEpoch(writer.getEpoch())
-                        .setClockId(writer.getClockId())
-                        .addSteps(step)
-                        .build(),
-                (delivered, rows, before) -> shard.history.add(delivered));
+        return SiteAppend.newBuilder().setEpoch(writer.getEpoch()).setClockId(writer.getClockId());
+    }
+
+    /** A step that no ledger takes gets the counts of the log's end. */
+    ByteString encoded(ChainStep step) {
+        Chain chain = shard.keeper.chain();
+        try {
+            StepLimits.checkOn(chain.parentOf(step.getRecord()), step.getRecord());
+            chain.add(step);
+        } catch (BrokenRuleException unfit) {
+            // The test means it to be.
+        }
+        return chain.endFacts().countedIn(step).toByteString();
+    }
+
+    SiteReceipt store(SiteAppend append) {
+        return shard.keeper.append(append, (step, lateWallMs, before) -> {});
+    }
+
+    /** Returns what is wrong with a record that only a reader can judge, which must change no ledger. */
+    String objectionTo(SiteRecord.Builder record) {
+        SiteSnapshot before = shard.end().snapshot();
+        assertThat(append(record).getStoredVersion()).isEqualTo(record.getVersion());
+        assertThat(shard.end().snapshot()).isEqualTo(before);
+        store(report().setDeliveredVersion(record.getVersion()).build());
+        Rebuild rebuilt = new Rebuild(shard.keeper.stored());
+        assertThat(rebuilt.delivered().snapshot()).isEqualTo(before);
+        return rebuilt.flaw();
+    }
+
+    String refusalOf(SiteRecord.Builder record) {
+        KeptSite before = shard.keeper.toMessage();
+        SiteReceipt receipt = append(record);
+        assertThat(receipt.getBroken()).isEqualTo(BrokenRule.UNFIT_STEP);
+        assertThat(shard.keeper.toMessage()).isEqualTo(before);
+        return receipt.getDetail();
     }
 
     private static UnknownFieldSet unknownField(int bytes) {

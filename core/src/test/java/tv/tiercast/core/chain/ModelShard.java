@@ -81,10 +81,11 @@ final class ModelShard {
         beforeAppend.accept(append);
         long beforeVersion = end().version();
         List<ChainStep> passed = new ArrayList<>();
-        SiteReceipt receipt = keeper.append(append, (step, rows, before) -> {
+        SiteReceipt receipt = keeper.append(append, (stored, lateWallMs, before) -> {
+            ChainStep step = Steps.parse(stored.bytes());
             passed.add(step);
             if (step.hasRecord()) {
-                datesMs.add(rows.getWallMs());
+                datesMs.add(Steps.dated(step.getRecord(), lateWallMs).getWallMs());
             }
         });
         history.addAll(passed);
@@ -92,9 +93,9 @@ final class ModelShard {
         assertThat(List.of(keeper.delivered(), keeper.end())).containsExactly(rebuilt.baseFacts(), rebuilt.endFacts());
         if (keeper.delivered().version() % 5 == 0) {
             StoredChain folded = keeper.beginFold();
-            keeper.endFold(folded, new Rebuild(folded).delivered().snapshot().toByteString());
+            keeper.endFold(folded.getDeliveredCount(), new Rebuild(folded).delivered().snapshot().toByteString());
         }
-        assertThat(append.getStepsList()).allMatch(ChainStep::hasCounts);
+        assertThat(Steps.parsed(append.getStepsList())).allMatch(ChainStep::hasCounts);
         if (receipt.getBroken() != BrokenRule.NO_RULE_BROKEN) {
             brokenRules.add(receipt.getBroken());
             site.time.tell("an append of", from, "breaks", receipt.getBroken(), receipt.getDetail());

@@ -508,7 +508,7 @@ class OpeningTest extends ScriptedChain {
                 .addTicketKeyId(1)
                 .addTicketPort("pon1");
         forwarder.runsOldRelease = true;
-        shard.keeper = new ChainKeeper(kept.build());
+        shard.keeper = new ChainKeeper(UncountedChain.converted(kept.build()));
         assertThat(forwarder.table.version()).isEqualTo(shard.base().version());
 
         ModelAgent successor = startAllAgain(forwarder.ownDisk());
@@ -527,7 +527,7 @@ class OpeningTest extends ScriptedChain {
         forwarder.disks.add(
                 new ModelForwarder.Disk(base.build(), null, base.getOwner().getEpoch()));
         base.setTicketPriority(ByteString.copyFrom(new byte[] {Priority.BASIC_VALUE}));
-        shard.keeper = new ChainKeeper(kept.build());
+        shard.keeper = new ChainKeeper(UncountedChain.converted(kept.build()));
         forwarder.runsOldRelease = true;
 
         ModelAgent successor = startAllAgain(forwarder.ownDisk());

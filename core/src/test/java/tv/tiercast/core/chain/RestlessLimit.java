@@ -19,7 +19,7 @@ final class RestlessLimit {
         kbps = highestKbps;
         sink();
         site.shard.beforeAppend = append -> {
-            long newest = append.getStepsList().stream()
+            long newest = Steps.parsed(append.getStepsList()).stream()
                     .mapToLong(Steps::versionOf)
                     .max()
                     .orElse(0);

@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import tv.tiercast.protocol.chain.ChainStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -184,7 +185,8 @@ class RollingForwardTest extends ScriptedChain {
         Request join = sendUnconfirmed(newcomer, 2);
         storeAnOpeningAndDie(startAllAgain(disk));
         KeptSite.Builder kept = shard.keeper.toMessage().toBuilder();
-        kept.getChainBuilder().getTailBuilder(0).clearSource();
+        ChainStep opening = Steps.parse(kept.getChain().getTail(0));
+        kept.getChainBuilder().setTail(0, opening.toBuilder().clearSource().build().toByteString());
         shard.keeper = new ChainKeeper(kept.build());
 
         await(startAllAgain(disk)::owns);

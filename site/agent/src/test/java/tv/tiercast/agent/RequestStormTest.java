@@ -1,5 +1,6 @@
 package tv.tiercast.agent;
 
+import tv.tiercast.core.chain.Steps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.SITE;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
@@ -36,7 +37,7 @@ class RequestStormTest extends SiteThatPlans {
         assertThat(controllers.proposed()).hasSizeGreaterThan(crowd.size());
         Set<ChainStep> seen = new HashSet<>();
         assertThat(controllers.appends)
-                .map(append -> append.getStepsList().stream().filter(seen::add).count())
+                .map(append -> Steps.parsed(append.getStepsList()).stream().filter(seen::add).count())
                 .allMatch(fresh -> fresh <= 64);
     }
 

@@ -319,7 +319,7 @@ final class ScriptedControllers {
     /** Each record that an owner has sent, whether or not it was stored or voided. */
     List<SiteRecord> proposed() {
         return appends.stream()
-                .flatMap(append -> append.getStepsList().stream())
+                .flatMap(append -> Steps.parsed(append.getStepsList()).stream())
                 .filter(ChainStep::hasRecord)
                 .map(ChainStep::getRecord)
                 .distinct()
@@ -328,7 +328,7 @@ final class ScriptedControllers {
 
     /** A rebuild for each append would take too long, so it is kept for those that do more than extend the chain. */
     private void followEnd(SiteAppend append) {
-        for (ChainStep step : append.getStepsList()) {
+        for (ChainStep step : Steps.parsed(append.getStepsList())) {
             if (step.hasRecord()
                     && step.getRecord().getParent() == ledger.version()
                     && Steps.versionOf(step) <= keeper.end().version()) {
@@ -342,16 +342,17 @@ final class ScriptedControllers {
 
     private void store(Link link, SiteAppend append) {
         long storedVersion = keeper.end().version();
-        SiteReceipt receipt = keeper.append(append, (step, rows, before) -> {
+        SiteReceipt receipt = keeper.append(append, (stored, lateWallMs, before) -> {
+            ChainStep step = Steps.parse(stored.bytes());
             delivered.add(step.hasOpening() ? requestsKeptBy(step.getOpening()) : step.getRecord());
-            datedWallMs = rows.getWallMs();
+            datedWallMs = Steps.dated(step.getRecord(), lateWallMs).getWallMs();
             endedCut = step.hasEndedCut() ? step.getEndedCut() : endedCut;
         });
         send(link, ToSite.newBuilder().setReceipt(receipt));
         followEnd(append);
         log.clear();
         log.addAll(delivered);
-        keeper.tail().forEach(step -> log.add(step.getRecord()));
+        keeper.tail().forEach(step -> log.add(Steps.parse(step.bytes()).getRecord()));
         log.stream().filter(record -> record.getVersion() > storedVersion).forEach(this::noteRequests);
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.agent;
 
+import tv.tiercast.core.chain.Steps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
@@ -51,7 +52,7 @@ class ThinPathTest {
         rig.run(15_000);
         assertThat(controllers.grantees).containsExactly(AgentRig.AGENT.toString());
         assertThat(controllers.appends.stream()
-                        .flatMap(append -> append.getStepsList().stream())
+                        .flatMap(append -> Steps.parsed(append.getStepsList()).stream())
                         .filter(ChainStep::hasOpening)
                         .count())
                 .isOne();

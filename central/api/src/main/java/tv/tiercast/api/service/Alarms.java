@@ -116,6 +116,11 @@ final class Alarms {
                 "yet to report since a restore or a recovery: the viewers there are unknown, and nobody can join or move",
                 unreported);
         sites(
+                "log_flawed",
+                false,
+                site -> SiteAlarm.LOG_FLAWED.standsAt(site, wallMs),
+                "made to open again, since its agent had stored a record that no ledger takes");
+        sites(
                 "change_put_off",
                 false,
                 SiteState::getPutsOff,

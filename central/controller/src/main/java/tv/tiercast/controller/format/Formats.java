@@ -11,8 +11,8 @@ import tv.tiercast.runtime.OperationFailedException;
 
 /** Decodes what a shard stores. Anything unreadable stops the node, with the cause. */
 public final class Formats {
-    /** The format in which entries are written. Releases up to 0.6.0 wrote the lower ones. */
-    public static final int ENTRY = 3;
+    /** The format in which entries are written. Releases up to 0.7.0 wrote the lower ones. */
+    public static final int ENTRY = 4;
 
     /** The same for a site's image. */
     public static final int IMAGE = 3;

@@ -1,5 +1,8 @@
 package tv.tiercast.controller.link;
 
+import tv.tiercast.protocol.chain.ChainStep;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.chain.SiteAppend;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -15,12 +18,19 @@ final class WireWeight {
 
     private static final int MAX_DEPTH = 16;
 
+    /** The steps of a shorter message cannot cost much more than the message itself is charged. */
+    private static final int SHORT_BYTES = 512;
+
+    private static final FieldDescriptor STEPS = SiteAppend.getDescriptor().findFieldByNumber(SiteAppend.STEPS_FIELD_NUMBER);
+
     private final CodedInputStream input;
+    private final boolean weighsSteps;
     private final int mostObjects;
     private int objects;
 
     private WireWeight(ByteString message, int limit) {
         input = message.newCodedInput();
+        weighsSteps = message.size() > SHORT_BYTES;
         mostObjects = limit / BYTES_PER_OBJECT;
     }
 
@@ -33,6 +43,14 @@ final class WireWeight {
         return Math.max(message.size(), scan.objects * BYTES_PER_OBJECT);
     }
 
+    /** Steps are stored unread, but a rebuild will parse them. */
+    private @Nullable Descriptor typeIn(FieldDescriptor field) {
+        if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+            return field.getMessageType();
+        }
+        return weighsSteps && field.equals(STEPS) ? ChainStep.getDescriptor() : null;
+    }
+
     private void count(Descriptor type, int depth) throws IOException {
         while (objects <= mostObjects && !input.isAtEnd()) {
             int tag = input.readTag();
@@ -43,9 +61,10 @@ final class WireWeight {
             }
             boolean known = field != null && field.getLiteType().getWireType() == wireType;
             objects += known && wireType != WireFormat.WIRETYPE_LENGTH_DELIMITED ? 0 : 1;
-            if (field != null && known && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+            Descriptor nested = field != null && known ? typeIn(field) : null;
+            if (nested != null) {
                 int outer = input.pushLimit(input.readRawVarint32());
-                count(field.getMessageType(), depth + 1);
+                count(nested, depth + 1);
                 input.popLimit(outer);
             } else {
                 input.skipField(tag);

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.node;
 
+import tv.tiercast.core.chain.StoredStep;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -40,16 +41,13 @@ public final class Counters {
         Objects.requireNonNull(counts.get(counter)).add(amount);
     }
 
-    public void countApplied(ChainStep step) {
-        SiteRecord record = step.getRecord();
+    public void countApplied(StoredStep record) {
         count(Counter.RECORDS_APPLIED);
-        add(
-                Counter.CHANGES_APPLIED,
-                record.hasCohorts() ? Integer.toUnsignedLong(step.getCounts().getMoved()) : record.getChangesCount());
-        if (record.getRefusalsCount() > 0) {
-            add(Counter.REFUSALS_APPLIED, record.getRefusalsCount());
+        add(Counter.CHANGES_APPLIED, record.moves());
+        if (record.refusals() > 0) {
+            add(Counter.REFUSALS_APPLIED, record.refusals());
         }
-        if (record.getEarly()) {
+        if (record.isEarly()) {
             count(Counter.FALLBACKS_TAKEN_IN);
         }
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.operator;
 
+import tv.tiercast.core.chain.StoredStep;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import tv.tiercast.protocol.chain.EndedCut;
@@ -15,11 +16,12 @@ public interface Chronicler {
     Chronicler NONE = new Chronicler() {};
 
     /**
-     * The site has delivered a record. It is not checked, and may have rules for cohorts. After a restart, the log's records come again.
+     * The site has delivered a record. Its rows are unread and unchecked. After a restart, the log's records come again.
      *
+     * @param lateWallMs when it was delivered, if that was long after it was planned; or else 0
      * @param loggedWallMs when the shard's log took it, which is the same at every replica
      */
-    default void onRecord(SiteRecord record, long loggedWallMs) {}
+    default void onRecord(StoredStep record, long lateWallMs, long loggedWallMs) {}
 
     /** The log has put this ledger in the place of the site's, as when an agent opens the site. After a loss of history, the difference may be old news. */
     default void onOpening(SiteSnapshot opening, EndedCut endedCut, boolean afterLoss, long loggedWallMs) {}

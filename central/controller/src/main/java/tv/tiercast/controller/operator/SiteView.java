@@ -1,5 +1,6 @@
 package tv.tiercast.controller.operator;
 
+import tv.tiercast.controller.operator.SavedStories;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
@@ -33,6 +34,11 @@ public interface SiteView {
     /** Whether its ledger, its tail or its stories may have this viewer. */
     default boolean mayKnow(long viewer) {
         return true;
+    }
+
+    /** When its log was last found to have a step that no ledger takes; 0 if it never was. */
+    default long flawFoundWallMs() {
+        return 0;
     }
 
     /** How many viewers get no picture, as its owner last counted. */
@@ -129,9 +135,9 @@ public interface SiteView {
 
     Contact contact();
 
-    /** The {@link SavedStories} from which a rebuild of {@link #stored} tells this viewer's. */
-    default ByteString storiesAbout(long viewer) {
-        return ByteString.EMPTY;
+    /** The stories from which a rebuild of {@link #stored} tells this viewer's. */
+    default SavedStories storiesAbout(long viewer) {
+        return SavedStories.getDefaultInstance();
     }
 
     /** The viewer's refusals that no record holds, oldest first. */

@@ -67,7 +67,7 @@ public final class Replies {
     private static Optional<ViewerTrace> rebuilt(ViewerTrace sent) {
         SiteFile file = sent.getFile();
         long viewer = file.getViewer();
-        StoryReplay replay = new StoryReplay(FoldedStories.parse(file.getStories()));
+        StoryReplay replay = new StoryReplay(FoldedStories.of(file.getStories()));
         Chain chain = new Rebuild(file.getChain(), replay).chain();
         List<ViewerEvent> story = replay.history().story(viewer);
         story.addAll(ViewerHistory.storyIn(Lists.transform(chain.tail(), ChainStep::getRecord), viewer, chain.base()));

@@ -32,6 +32,7 @@ public enum SiteAlarm {
             && site.getOwner().getCertificateEndsWallS() != 0
             && site.getOwner().getCertificateEndsWallS() < TimeUnit.MILLISECONDS.toSeconds(wallMs)),
     SITE_UNREPORTED((site, wallMs) -> site.getUnreported()),
+    LOG_FLAWED((site, wallMs) -> site.getFlawFoundWallMs() > Math.max(0, wallMs - TimeUnit.MINUTES.toMillis(10))),
     CHANGE_PUT_OFF((site, wallMs) -> site.getPutsOff());
 
     public static final long LOW_SITE_DISK_BYTES = 256L << 20;

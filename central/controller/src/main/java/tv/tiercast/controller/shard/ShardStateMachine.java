@@ -123,7 +123,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             sites.findOrCreate(step.getSite()).log().inherit(index, step);
         }
         for (SiteWrite write : entry.getWritesList()) {
-            sites.findOrCreate(write.getSite()).apply(index, write, entry.getWallMs());
+            sites.findOrCreate(write.getSite()).apply(index, write, entry);
         }
         for (SiteWrite write : entry.getWritesList()) {
             StoredSite site = sites.findOrCreate(write.getSite());

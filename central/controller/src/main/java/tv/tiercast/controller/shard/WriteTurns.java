@@ -21,7 +21,7 @@ final class WriteTurns {
     private static final int ENTRY_WRITES = 256;
     private static final int ENTRY_BYTES = 256 << 10;
 
-    /** This paces a fleet-wide takeover, since every replica builds two ledgers from an opening. */
+    /** This paces a fleet-wide takeover, so that openings do not stand in the log before requests. */
     static final int OPENING_BYTES_PER_BEAT = 64 << 10;
 
     /** A site whose haste has changed is passed over when its turn comes. */
@@ -97,7 +97,7 @@ final class WriteTurns {
                     SiteWrite write = site.writes().take();
                     entry.addWrites(write);
                     bytes += write.getSerializedSize();
-                    forFollowers |= haste == Haste.AT_ONCE || site.mattersToFollowers(write.getAppend());
+                    forFollowers |= haste == Haste.AT_ONCE || site.mattersToFollowers();
                 }
                 lineUp(site);
             }

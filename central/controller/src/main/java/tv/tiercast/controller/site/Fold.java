@@ -32,14 +32,16 @@ final class Fold implements Runnable {
         }
     }
 
-    final StoredChain chain;
+    final int pages;
     final long epoch;
     final int knownMark;
     private final FoldedStories stories;
+    private volatile @Nullable StoredChain chain;
     private volatile @Nullable Result result;
 
     Fold(StoredChain chain, long epoch, FoldedStories stories, int knownMark) {
         this.chain = chain;
+        this.pages = chain.getDeliveredCount();
         this.epoch = epoch;
         this.stories = stories;
         this.knownMark = knownMark;
@@ -47,10 +49,17 @@ final class Fold implements Runnable {
 
     @Override
     public void run() {
-        StoryReplay replay = new StoryReplay(stories.whole());
-        Rebuild rebuilt = new Rebuild(chain, replay);
+        StoredChain steps = chain;
+        if (steps != null) {
+            StoryReplay replay = new StoryReplay(stories);
+            Rebuild rebuilt = new Rebuild(steps, replay);
+            result = Result.of(rebuilt.delivered(), replay.history(), rebuilt.flaw());
+        }
+    }
 
-        result = Result.of(rebuilt.delivered(), replay.history(), rebuilt.flaw());
+    /** Lets go of its pages, though it may still wait in a queue. */
+    void cancel() {
+        chain = null;
     }
 
     /** Null until it has run. */

@@ -40,23 +40,14 @@ import tv.tiercast.protocol.ports.SitePorts;
 
 /** The replicated part of a site: its {@link ChainKeeper}, and the histories that follow from the writes. */
 public final class SiteLog {
-    private static final Logger LOG = LoggerFactory.getLogger(SiteLog.class);
-
-    private final KnownViewers known = new KnownViewers();
     final DeclarationHistory audit = new DeclarationHistory();
     final NewsLog news = new NewsLog();
 
     private ChainKeeper keeper;
+    private SiteFolds folds;
 
-    /** The ledger while entries of 0.6.0 or earlier are applied to it. The keeper is made anew from it when next asked for. */
-    private @Nullable Ledger inherited;
-
-    private ViewerHistory inheritedMoves = new ViewerHistory();
-    private FoldedStories stories = FoldedStories.NONE;
-    private @Nullable Fold fold;
-
-    /** Under which the site has delivered what no ledger takes, as far as this replica has noticed. */
-    private long flawedEpoch = -1;
+    /** Only while an earlier release's entries are replayed. */
+    private @Nullable EarlierSite earlier;
 
     private SitePorts ports = SitePorts.getDefaultInstance();
     private @Nullable LastOpener restoredOpener;
@@ -71,12 +62,13 @@ public final class SiteLog {
 
     public SiteLog(int site) {
         keeper = new ChainKeeper(new Ledger(site));
+        folds = new SiteFolds(keeper, SiteImage.getDefaultInstance());
     }
 
-    public SiteLog(SiteImage image, long wallMs) {
-        keeper = image.hasKept()
-                ? new ChainKeeper(image.getKept())
-                : new ChainKeeper(Ledger.fromSnapshot(image.getLedger()));
+    public SiteLog(SiteImage stored, long wallMs) {
+        SiteImage image = EarlierSite.converted(stored);
+        keeper = new ChainKeeper(image.getKept());
+        folds = new SiteFolds(keeper, image);
         restoredIndex = image.getLogIndex();
         logIndex = restoredIndex;
         budgetVersion = image.getBudgetVersion();
@@ -85,20 +77,6 @@ public final class SiteLog {
         figureRevision = image.getFigureRevision();
         openedGeneration = image.getGeneration();
         grantedGeneration = Math.max(openedGeneration, image.getGrantedGeneration());
-        if (image.getKept().hasFacts()) {
-            stories = FoldedStories.of(image.getStories());
-            known.load(image.getKnownList());
-        } else {
-            stories = FoldedStories.of(SavedStories.newBuilder()
-                    .addAllRows(image.getHistoryList())
-                    .addAllPlacings(image.getPlacingsList())
-                    .build()
-                    .toByteString());
-            known.replace(
-                    0,
-                    stories.viewersWith(
-                            image.hasKept() ? image.getKept().getChain().getBase() : image.getLedger()));
-        }
         news.load(image.getNews());
         audit.load(image, wallMs);
     }
@@ -123,8 +101,7 @@ public final class SiteLog {
         if (news.noted().getSerializedSize() > 0) {
             image.setNews(news.noted());
         }
-        image.setStories(stories.saved());
-        known.saveTo(image::addKnown);
+        folds.saveTo(image);
         return image.build();
     }
 
@@ -139,33 +116,14 @@ public final class SiteLog {
             return;
         }
         SiteRecord record = Formats.recordOf(step);
-        if (inherited == null) {
-            StoryReplay replay = new StoryReplay(stories.whole());
-            inherited = new Rebuild(keeper.stored(), replay).delivered();
-            inheritedMoves = replay.history();
-        }
-        Ledger before = inherited;
-        Budget budgetBefore = before.budget();
-        boolean adopts = step.hasAdopted();
-        Ledger ledger = adopts ? Ledger.fromSnapshot(step.getAdopted()) : before;
-        int[] notes = ViewerHistory.notesOn(record, ledger);
-        try {
-            ledger.apply(record);
-        } catch (RejectedRecordException e) {
-            LOG.warn("An earlier release's record is rejected, as it was then: {}", e.getMessage());
-            return;
-        }
-        inherited = ledger;
-        if (adopts) {
-            inheritedMoves.adopt(step.getAdopted());
-        }
-        inheritedMoves.add(record, notes, ledger.size());
-        if (adopts || record.hasBudget()) {
+        boolean applied = earlier().apply(step, record, keeper, folds.stories(), (before, after) -> {
             budgetVersion = record.getVersion();
-            audit.add(budgetBefore, ledger.budget(), record.getWallMs());
+            audit.add(before, after, record.getWallMs());
+        });
+        if (applied) {
+            openedGeneration = Math.max(openedGeneration, step.getGeneration());
+            grantedGeneration = openedGeneration;
         }
-        openedGeneration = Math.max(openedGeneration, step.getGeneration());
-        grantedGeneration = openedGeneration;
     }
 
     /** Comes before each write. Returns false if a snapshot already held that entry. */
@@ -183,52 +141,19 @@ public final class SiteLog {
         return grant;
     }
 
-    SiteReceipt append(SiteAppend append, long wallMs, ChainKeeper.Delivery watcher) {
-        return keeper().append(append, wallMs, followsLoss(), (step, record, before) -> {
-            known.add(step);
-            if (step.hasOpening()) {
-                onOpened(step.getOpening(), before, wallMs);
-            } else if (record.hasBudget()) {
-                onBudget(record.getBudget(), record.getVersion(), before, wallMs);
-            }
-            watcher.accept(step, record, before);
-        });
-    }
-
-    /** Begins a fold if one is due, and takes one that has ended. Returns the flaw that it has found, if any. */
-    @Nullable
-    String fold(Executor folder) {
-        if (fold == null && inherited == null && keeper.isFoldDue()) {
-            fold = new Fold(keeper.beginFold(), delivered().owner().getEpoch(), stories, known.mark());
-            folder.execute(fold);
+    /** @param format that of the log's entry */
+    SiteReceipt append(SiteAppend append, int format, long wallMs, ChainKeeper.Delivery watcher) {
+        ChainKeeper present = keeper();
+        if (format < Formats.ENTRY) {
+            return earlier().append(append, present, counted -> store(counted, wallMs, watcher));
         }
-        Fold.Result result = fold == null ? null : fold.result();
-        if (fold == null || result == null) {
-            return null;
-        }
-        keeper.endFold(fold.chain, result.snapshot());
-        stories = result.stories();
-        known.replace(fold.knownMark, result.viewers());
-        flawedEpoch = result.flaw() == null ? flawedEpoch : fold.epoch;
-        fold = null;
-        return result.flaw();
+        earlier = null;
+        return store(append, wallMs, watcher);
     }
 
-    /** Whether its owner must open it again, since no rebuild reaches what that has delivered. */
-    boolean isFlawed() {
-        return flawedEpoch == keeper().granted().getEpoch();
-    }
-
-    FoldedStories stories() {
+    SiteFolds folds() {
         keeper();
-        return stories;
-    }
-
-    /** It may err only by saying yes. */
-    boolean mayKnow(long viewer) {
-        boolean[] inTail = {false};
-        keeper().tail().forEach(step -> KnownViewers.forEachIn(step, named -> inTail[0] |= named == viewer));
-        return inTail[0] || known.contains(viewer);
+        return folds;
     }
 
     void store(PortsWrite write) {
@@ -278,14 +203,11 @@ public final class SiteLog {
     }
 
     ChainKeeper keeper() {
-        if (inherited != null) {
-            keeper = new ChainKeeper(inherited);
-            Fold.Result folded = Fold.Result.of(inherited, inheritedMoves, null);
-            stories = folded.stories();
-            known.replace(known.mark(), folded.viewers());
-            inheritedMoves = new ViewerHistory();
-            fold = null;
-            inherited = null;
+        if (earlier != null) {
+            earlier.handOver((converted, folded) -> {
+                keeper = converted;
+                folds = new SiteFolds(converted, folded);
+            });
         }
         return keeper;
     }
@@ -339,6 +261,23 @@ public final class SiteLog {
             origin = fleet.originOf(site());
         }
         return origin;
+    }
+
+    private EarlierSite earlier() {
+        earlier = earlier != null ? earlier : new EarlierSite();
+        return earlier;
+    }
+
+    private SiteReceipt store(SiteAppend append, long wallMs, ChainKeeper.Delivery watcher) {
+        return keeper.append(append, wallMs, followsLoss(), (step, lateWallMs, before) -> {
+            folds.onDelivered(step);
+            if (step.isOpening()) {
+                onOpened(step.opening().getOpening(), before, wallMs);
+            } else if (step.changesBudget()) {
+                onBudget(step.budget(), step.version(), before, wallMs);
+            }
+            watcher.accept(step, lateWallMs, before);
+        });
     }
 
     private void onOpened(SiteSnapshot opening, SiteFacts before, long wallMs) {

@@ -1,5 +1,8 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.controller.operator.SavedStories;
+import tv.tiercast.controller.wire.ShardEntry;
+import tv.tiercast.core.chain.StoredStep;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
@@ -99,22 +102,19 @@ public final class StoredSite implements SiteView {
         news.tick(() -> Queries.state(shard, this));
     }
 
-    /** Whether a follower may have to send its receipt, or would misjudge a cut without it. */
-    public boolean mattersToFollowers(SiteAppend append) {
-        int changes = 0;
-        for (int i = 0; i < append.getStepsCount(); i++) {
-            changes += append.getSteps(i).getRecord().getChangesCount();
-        }
-        return owner.isRelayed() || changes > facts().viewers() / 4;
+    /** Whether a follower may have to send the receipt for its next write, or would misjudge a cut without it. */
+    public boolean mattersToFollowers() {
+        return owner.isRelayed() || writes.movesMany();
     }
 
     /** It throws nothing, whatever the site has put in the write. */
-    public void apply(long index, SiteWrite write, long wallMs) {
+    public void apply(long index, SiteWrite write, ShardEntry entry) {
         if (!log.enter(index)) {
             return;
         }
+        long wallMs = entry.getWallMs();
         switch (write.getCallCase()) {
-            case APPEND -> applyAppend(write.getAppend(), wallMs);
+            case APPEND -> applyAppend(write.getAppend(), entry.getFormat(), wallMs);
             case CLAIM -> applyClaim(write, wallMs);
             case NEWS ->
                 log.news.apply(id(), write.getNews(), wallMs, host.node().chronicler());
@@ -182,10 +182,7 @@ public final class StoredSite implements SiteView {
         }
         afterEntry();
         survey.tick();
-        String flaw = log.fold(host.node().folder());
-        if (flaw != null) {
-            intake.onUnfit(flaw);
-        }
+        onFolded(log.folds().tick(host));
         if (agents.isGrantOnItsWay()) {
             owner.onSignOfLife();
         }
@@ -230,7 +227,12 @@ public final class StoredSite implements SiteView {
 
     @Override
     public boolean mayKnow(long viewer) {
-        return log.mayKnow(viewer);
+        return log.folds().mayKnow(viewer);
+    }
+
+    @Override
+    public long flawFoundWallMs() {
+        return log.folds().flawFoundWallMs();
     }
 
     @Override
@@ -353,8 +355,8 @@ public final class StoredSite implements SiteView {
     }
 
     @Override
-    public ByteString storiesAbout(long viewer) {
-        return log.stories().about(viewer);
+    public SavedStories storiesAbout(long viewer) {
+        return log.folds().stories().about(viewer);
     }
 
     @Override
@@ -413,13 +415,13 @@ public final class StoredSite implements SiteView {
         agents.send(grant);
     }
 
-    private void applyAppend(SiteAppend append, long wallMs) {
+    private void applyAppend(SiteAppend append, int format, long wallMs) {
         long budgetVersion = log.budgetVersion();
         boolean afterLoss = log.followsLoss();
         SiteReceipt receipt;
         try {
             receipt =
-                    log.append(append, wallMs, (step, record, before) -> onDelivered(step, record, afterLoss, wallMs));
+                    log.append(append, format, wallMs, (step, lateMs, before) -> onDelivered(step, lateMs, afterLoss, wallMs));
         } catch (RuntimeException e) {
             // Stopping would stop every replica, and again at each start. The owner opens its site again.
             LOG.error("An append of site {} has failed, as it does on every replica", id(), e);
@@ -434,9 +436,15 @@ public final class StoredSite implements SiteView {
         if (receipt.getBroken() == BrokenRule.UNFIT_STEP || receipt.getBroken() == BrokenRule.TOO_FAR_AHEAD) {
             intake.onUnfit(receipt.getDetail());
         }
-
         if (log.budgetVersion() != budgetVersion) {
             sample();
+        }
+        onFolded(log.folds().keepWithinBound(host));
+    }
+
+    private void onFolded(@Nullable String flaw) {
+        if (flaw != null) {
+            intake.onUnfit(flaw);
         }
     }
 
@@ -451,13 +459,14 @@ public final class StoredSite implements SiteView {
         }
     }
 
-    private void onDelivered(ChainStep step, SiteRecord record, boolean afterLoss, long wallMs) {
-        if (step.hasOpening()) {
+    private void onDelivered(StoredStep step, long lateWallMs, boolean afterLoss, long wallMs) {
+        if (step.isOpening()) {
+            ChainStep opening = step.opening();
             host.node().counters().count(Counter.SITES_OPENED);
-            host.node().chronicler().onOpening(step.getOpening(), step.getEndedCut(), afterLoss, wallMs);
+            host.node().chronicler().onOpening(opening.getOpening(), opening.getEndedCut(), afterLoss, wallMs);
         } else {
             host.node().counters().countApplied(step);
-            host.node().chronicler().onRecord(record, wallMs);
+            host.node().chronicler().onRecord(step, lateWallMs, wallMs);
         }
     }
 }

@@ -1,5 +1,10 @@
 package tv.tiercast.controller.site;
 
+import java.util.ArrayList;
+import tv.tiercast.core.chain.BrokenRuleException;
+import java.util.List;
+import com.google.common.collect.Lists;
+import tv.tiercast.core.chain.StoredStep;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnknownFieldSet;
 import tv.tiercast.controller.node.ClusterView;
@@ -22,9 +27,6 @@ import tv.tiercast.protocol.site.ToSite;
 
 /** Judges a site's claims and appends before they are proposed. A follower passes them on, and an agent repeats what is dropped. */
 final class WriteIntake {
-    /** The viewers that applying one append may have to copy, which is some milliseconds' work. One step may always. */
-    private static final int MAX_COPIED_VIEWERS = 400_000;
-
     private static final long WARN_EVERY_MS = 10_000;
 
     private final SiteLog log;
@@ -98,10 +100,11 @@ final class WriteIntake {
                     broken(BrokenRule.NOT_THE_OWNER).setOwner(log.keeper().granted()));
             return false;
         }
-        if (host.isLeading() && log.isFlawed()) {
+        if (host.isLeading() && log.folds().isFlawed()) {
             refuse(origin, append.getClockId(), broken(BrokenRule.UNFIT_STEP).setDetail("its log cannot be rebuilt"));
         } else if (host.isLeading() && !demandsOpening(origin, append.getClockId())) {
-            queue.addAppend(worthLogging(origin, append));
+            List<StoredStep> steps = worthLogging(origin, append);
+            queue.addAppend(with(steps, append), steps);
         }
         return true;
     }
@@ -120,44 +123,51 @@ final class WriteIntake {
     }
 
     /** Leaves out repeats, steps whose parent was lost on the way, and those for which one entry has no room. */
-    private SiteAppend worthLogging(MessageOrigin origin, SiteAppend append) {
-        SiteAppend.Builder kept =
-                append.toBuilder().clearSteps().setUnknownFields(UnknownFieldSet.getDefaultInstance());
+    private List<StoredStep> worthLogging(MessageOrigin origin, SiteAppend append) {
         if (append.getEpoch() != log.keeper().granted().getEpoch()) {
-            return kept.build();
+            return List.of();
         }
+        List<StoredStep> kept = new ArrayList<>(1);
         long version = queue.expectedVersion();
         long bytes = 0;
-        long copied = 0;
-        for (ChainStep step : append.getStepsList()) {
-            if (Steps.versionOf(step) <= version) {
-                continue;
+        try {
+            for (int i = 0; i < append.getStepsCount(); i++) {
+                StoredStep step = new StoredStep(append.getSteps(i));
+                if (step.version() <= version) {
+                    continue;
+                }
+                log.keeper().checkAlone(step);
+                bytes += CodedOutputStream.computeBytesSize(SiteAppend.STEPS_FIELD_NUMBER, step.bytes());
+                boolean full = bytes > StepLimits.MAX_STEP_BYTES
+                        || kept.size() == StepLimits.MAX_TAIL_STEPS
+                        || step.isOpening();
+                if (step.parent() > version || (full && !kept.isEmpty())) {
+                    break;
+                }
+                kept.add(step);
+                version = step.version();
+                if (step.isOpening()) {
+                    break; // nothing is planned on it until it is stored
+                }
             }
-            String objection = log.keeper().objectionTo(step);
-            if (objection != null) {
-                onUnfit(objection);
-                refuse(
-                        origin,
-                        append.getClockId(),
-                        broken(BrokenRule.UNFIT_STEP).setDetail(objection));
-                break;
-            }
-            bytes += CodedOutputStream.computeMessageSize(SiteAppend.STEPS_FIELD_NUMBER, step);
-            copied += Math.max(Steps.rowsVisited(step, log.delivered()), Steps.rowsVisited(step, log.stored()));
-            boolean full = bytes > StepLimits.MAX_STEP_BYTES
-                    || copied > MAX_COPIED_VIEWERS
-                    || kept.getStepsCount() == StepLimits.MAX_TAIL_STEPS
-                    || step.hasOpening();
-            if (step.getRecord().getParent() > version || (full && kept.getStepsCount() > 0)) {
-                break;
-            }
-            kept.addSteps(step);
-            version = Steps.versionOf(step);
-            if (step.hasOpening()) {
-                break; // nothing is planned on it until it is stored
-            }
+        } catch (BrokenRuleException e) {
+            String objection = String.valueOf(e.getMessage());
+            onUnfit(objection);
+            refuse(origin, append.getClockId(), broken(BrokenRule.UNFIT_STEP).setDetail(objection));
         }
-        return kept.build();
+        return kept;
+    }
+
+    /** The append with only these of its steps, and with no field that is unknown here. */
+    private static SiteAppend with(List<StoredStep> steps, SiteAppend append) {
+        if (steps.size() == append.getStepsCount() && append.getUnknownFields().isEmpty()) {
+            return append;
+        }
+        return append.toBuilder()
+                .clearSteps()
+                .addAllSteps(Lists.transform(steps, StoredStep::bytes))
+                .setUnknownFields(UnknownFieldSet.getDefaultInstance())
+                .build();
     }
 
     /** A step has been rejected, here or by the log. */

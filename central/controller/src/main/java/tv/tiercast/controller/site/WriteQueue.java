@@ -1,5 +1,7 @@
 package tv.tiercast.controller.site;
 
+import java.util.List;
+import tv.tiercast.core.chain.StoredStep;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
@@ -56,6 +58,7 @@ public final class WriteQueue {
     private final LongSet claimants = new LongOpenHashSet(0);
     private final Set<PortsWrite> openPorts = new HashSet<>(0);
     private boolean openNews;
+    private boolean movesMany;
     private int urgent;
 
     /** How many appends with steps are not yet applied, and the version that they lead to. */
@@ -98,6 +101,7 @@ public final class WriteQueue {
         openNews = false;
         urgent = 0;
         openAppends = 0;
+        movesMany = false;
     }
 
     /** The chain's end, once all that is under way has been stored. */
@@ -121,20 +125,35 @@ public final class WriteQueue {
         }
     }
 
-    void addAppend(SiteAppend append) {
+    /** The steps are the append's own. */
+    void addAppend(SiteAppend append, List<StoredStep> steps) {
         long rows = 0;
-        for (ChainStep step : append.getStepsList()) {
-            rows += Steps.rowsVisited(step, log.stored());
+        long moves = 0;
+        boolean changesBudget = false;
+        for (int i = 0; i < steps.size(); i++) {
+            rows += steps.get(i).rowsVisited(log.stored());
+            moves += steps.get(i).moves();
+            changesBudget |= steps.get(i).changesBudget();
         }
-        if (opens(append) && !draw(openings, SIXTIETHS)) {
+        boolean opens = !steps.isEmpty() && steps.get(0).isOpening();
+        if (opens && !draw(openings, SIXTIETHS)) {
             return;
         }
-        if (!add(SiteWrite.newBuilder().setAppend(append), hasteOf(append), rows)) {
-            openings.refund(opens(append) ? SIXTIETHS : 0);
-        } else if (append.getStepsCount() > 0) {
+        Haste haste = opens
+                ? hasteOf(steps.get(0))
+                : changesBudget || !log.keeper().isInForce(append.getSavedRevision()) ? Haste.AT_ONCE : Haste.ON_THE_BEAT;
+        if (!add(SiteWrite.newBuilder().setAppend(append), haste, rows)) {
+            openings.refund(opens ? SIXTIETHS : 0);
+        } else if (!steps.isEmpty()) {
             openAppends++;
-            openVersion = Steps.versionOf(append.getSteps(append.getStepsCount() - 1));
+            openVersion = steps.get(steps.size() - 1).version();
+            movesMany |= moves > log.delivered().viewers() / 4;
         }
+    }
+
+    /** Whether an append that is under way may move so many viewers that a follower would misjudge a cut without it. */
+    public boolean movesMany() {
+        return movesMany;
     }
 
     /** It is dropped if the site has written too much of late. */
@@ -162,7 +181,10 @@ public final class WriteQueue {
 
     public void onApplied(SiteWrite write) {
         switch (write.getCallCase()) {
-            case APPEND -> openAppends -= write.getAppend().getStepsCount() > 0 ? 1 : 0;
+            case APPEND -> {
+                openAppends -= write.getAppend().getStepsCount() > 0 ? 1 : 0;
+                movesMany &= openAppends > 0;
+            }
             case CLAIM -> claimants.remove(write.getClaim().getOwner().getClockId());
             case NEWS -> openNews = false;
             case PORTS -> openPorts.remove(write.getPorts());
@@ -170,20 +192,8 @@ public final class WriteQueue {
         }
     }
 
-    private static boolean opens(SiteAppend append) {
-        return append.getStepsCount() > 0 && append.getSteps(0).hasOpening();
-    }
-
-    private Haste hasteOf(SiteAppend append) {
-        if (opens(append)) {
-            return Budgets.effectiveKbps(append.getSteps(0).getOpening().getBudget())
-                            < log.delivered().loadKbps()
-                    ? Haste.CUT_OPENING
-                    : Haste.OPENING;
-        }
-        return Steps.changeBudget(append.getStepsList()) || !log.keeper().isInForce(append.getSavedRevision())
-                ? Haste.AT_ONCE
-                : Haste.ON_THE_BEAT;
+    private Haste hasteOf(StoredStep opening) {
+        return Budgets.effectiveKbps(opening.budget()) < log.delivered().loadKbps() ? Haste.CUT_OPENING : Haste.OPENING;
     }
 
     private boolean add(SiteWrite.Builder unbuilt, Haste haste, long rowsVisited) {

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.story;
 
+import java.util.function.LongPredicate;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -12,58 +13,41 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** A site's stories as of its snapshot. It never changes, so any thread may read it. */
 public final class FoldedStories {
-    public static final FoldedStories NONE = new FoldedStories(new long[0], ByteString.EMPTY);
+    public static final FoldedStories NONE = new FoldedStories(new RowRing(), ByteString.EMPTY);
 
     /** Only the newest rows go into a shard's snapshots, which would otherwise be mostly history. */
     private static final int SAVED_ROWS = 256;
 
-    private final long[] rows;
+    final RowRing rows;
 
-    /** A {@link SavedStories} without rows. */
-    private final ByteString placings;
+    /** As in {@link SavedStories}. */
+    final ByteString placings;
 
-    private FoldedStories(long[] rows, ByteString placings) {
+    FoldedStories(RowRing rows, ByteString placings) {
         this.rows = rows;
         this.placings = placings;
     }
 
+    /** Takes the history over. */
     public static FoldedStories of(ViewerHistory history, SiteSnapshot ledger) {
-        return new FoldedStories(
-                history.rows(ledger.getViewerCount()),
-                history.placingsAt(ledger).toByteString());
+        return history.foldedAt(ledger);
     }
 
-    /** Takes what {@link #saved} has given. */
-    public static FoldedStories of(ByteString saved) {
-        SavedStories stories = parse(saved);
-        return new FoldedStories(
-                Longs.toArray(stories.getRowsList()),
-                stories.toBuilder().clearRows().build().toByteString());
-    }
-
-    public static SavedStories parse(ByteString saved) {
-        try {
-            return SavedStories.parseFrom(saved);
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException(e);
+    public static FoldedStories of(SavedStories saved) {
+        RowRing rows = new RowRing();
+        for (int at = 0; at + RowRing.WIDTH <= saved.getRowsCount(); at += RowRing.WIDTH) {
+            rows.add(Integer.MAX_VALUE, saved.getRows(at), saved.getRows(at + 1), saved.getRows(at + 2), saved.getRows(at + 3));
         }
+        return new FoldedStories(rows, saved.getPlacings());
     }
 
-    public ByteString saved() {
-        return with(at -> at >= rows.length - SAVED_ROWS * RowRing.WIDTH);
+    public SavedStories saved() {
+        return with(SAVED_ROWS, viewer -> true);
     }
 
     /** All that one viewer's story needs. */
-    public ByteString about(long viewer) {
-        return with(at -> rows[at] == viewer);
-    }
-
-    public SavedStories whole() {
-        SavedStories.Builder all = parse(placings).toBuilder();
-        for (long part : rows) {
-            all.addRows(part);
-        }
-        return all.build();
+    public SavedStories about(long viewer) {
+        return with(Integer.MAX_VALUE, who -> who == viewer);
     }
 
     /** The viewers of its rows and of this ledger, in order and once each. */
@@ -72,24 +56,19 @@ public final class FoldedStories {
         for (int i = 0; i < ledger.getViewerCount(); i++) {
             viewers.add(ledger.getViewer(i));
         }
-        for (int at = 0; at < rows.length; at += RowRing.WIDTH) {
-            viewers.add(rows[at]);
-        }
+        rows.forNewest(Integer.MAX_VALUE, (viewer, what, when, rates) -> viewers.add(viewer));
         long[] sorted = viewers.toLongArray();
         Arrays.sort(sorted);
         return sorted;
     }
 
-    private ByteString with(IntPredicate chosen) {
-        SavedStories.Builder some = SavedStories.newBuilder();
-        for (int at = 0; at < rows.length; at += RowRing.WIDTH) {
-            if (chosen.test(at)) {
-                some.addRows(rows[at])
-                        .addRows(rows[at + 1])
-                        .addRows(rows[at + 2])
-                        .addRows(rows[at + 3]);
+    private SavedStories with(int newest, LongPredicate chosen) {
+        SavedStories.Builder some = SavedStories.newBuilder().setPlacings(placings);
+        rows.forNewest(newest, (viewer, what, when, rates) -> {
+            if (chosen.test(viewer)) {
+                some.addRows(viewer).addRows(what).addRows(when).addRows(rates);
             }
-        }
-        return some.build().toByteString().concat(placings);
+        });
+        return some.build();
     }
 }

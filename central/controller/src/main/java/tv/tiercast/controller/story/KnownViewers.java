@@ -1,5 +1,6 @@
 package tv.tiercast.controller.story;
 
+import tv.tiercast.core.chain.StoredStep;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -14,9 +15,9 @@ public final class KnownViewers {
     /** Since the fold, in their order. */
     private final LongArrayList named = new LongArrayList(0);
 
-    /** Takes what {@link #saveTo} has given. */
-    public void load(List<Long> saved) {
-        folded = Longs.toArray(saved);
+    /** Takes over what {@link #saveTo} has given. */
+    public void load(long[] saved) {
+        folded = saved;
         Arrays.sort(folded);
     }
 
@@ -25,8 +26,8 @@ public final class KnownViewers {
         named.forEach(saved);
     }
 
-    public void add(ChainStep step) {
-        forEachIn(step, named::add);
+    public void add(StoredStep step) {
+        step.forEachViewer(named::add);
     }
 
     public boolean contains(long viewer) {
@@ -43,20 +44,5 @@ public final class KnownViewers {
         folded = viewers;
         named.removeElements(0, mark);
         named.trim();
-    }
-
-    public static void forEachIn(ChainStep step, LongConsumer viewers) {
-        for (int i = 0; i < step.getOpening().getViewerCount(); i++) {
-            viewers.accept(step.getOpening().getViewer(i));
-        }
-        for (int i = 0; i < step.getOpening().getRefusalsCount(); i++) {
-            viewers.accept(step.getOpening().getRefusals(i).getRefusal().getViewer());
-        }
-        for (int i = 0; i < step.getRecord().getChangesCount(); i++) {
-            viewers.accept(step.getRecord().getChanges(i).getViewer());
-        }
-        for (int i = 0; i < step.getRecord().getRefusalsCount(); i++) {
-            viewers.accept(step.getRecord().getRefusals(i).getViewer());
-        }
     }
 }

@@ -3,8 +3,8 @@ package tv.tiercast.controller.story;
 import java.util.ArrayDeque;
 
 /**
- * The newest rows of four longs, in pages that are reused once it is full. A row costs no object and
- * the ring is never copied, so long histories add nothing to the collector's pauses.
+ * The newest rows of four longs, in pages. A row costs no object, and a full page never changes, so a fold shares the pages
+ * that it does not add to with the stories that the shard's loop still reads.
  */
 final class RowRing {
     static final int WIDTH = 4;
@@ -19,11 +19,23 @@ final class RowRing {
     private final ArrayDeque<long[]> pages = new ArrayDeque<>();
     private int used = PAGE_LONGS;
 
+    RowRing copy() {
+        RowRing copy = new RowRing();
+        copy.pages.addAll(pages);
+        copy.used = used;
+        if (used < PAGE_LONGS) {
+            copy.pages.addLast(copy.pages.removeLast().clone());
+        }
+        return copy;
+    }
+
     /** Adds a row. At least the newest {@code keptRows} stay, and the ring never shrinks. */
     void add(int keptRows, long a, long b, long c, long d) {
         if (used == PAGE_LONGS) {
-            boolean full = (pages.size() - 1) * PAGE_ROWS >= keptRows;
-            pages.addLast(full ? pages.removeFirst() : new long[PAGE_LONGS]);
+            if ((pages.size() - 1) * PAGE_ROWS >= keptRows) {
+                pages.removeFirst();
+            }
+            pages.addLast(new long[PAGE_LONGS]);
             used = 0;
         }
         long[] page = pages.getLast();

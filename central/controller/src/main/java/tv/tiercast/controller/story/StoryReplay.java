@@ -1,5 +1,6 @@
 package tv.tiercast.controller.story;
 
+import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.controller.operator.SavedStories;
 import tv.tiercast.core.chain.HiddenCuts;
 import tv.tiercast.core.chain.Rebuild;
@@ -12,9 +13,9 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 /** Brings a site's saved stories up to date, as a {@link Rebuild} goes through its delivered steps. */
 public final class StoryReplay implements Rebuild.Watcher {
     private final ViewerHistory history = new ViewerHistory();
-    private final SavedStories saved;
+    private final FoldedStories saved;
 
-    public StoryReplay(SavedStories saved) {
+    public StoryReplay(FoldedStories saved) {
         this.saved = saved;
     }
 
@@ -34,11 +35,11 @@ public final class StoryReplay implements Rebuild.Watcher {
 
     /** A standby's cut, and requests that an earlier owner left stored, show in no record. */
     @Override
-    public void onOpening(KeptStep delivered, Ledger before, Ledger opened) {
+    public void onOpening(ChainStep opening, KeptStep delivered, Ledger before, Ledger opened) {
         long wallMs = delivered.getLoggedWallMs();
         if (before.owner().getEpoch() != 0
                 && !delivered.getAfterLoss()) { // otherwise nobody knows when its viewers came
-            SiteRecord cut = HiddenCuts.over(before, delivered.getStep().getEndedCut());
+            SiteRecord cut = HiddenCuts.over(before, opening.getEndedCut());
             Ledger last = cut == null ? before : before.amendedBy(cut.getChangesList());
             if (cut != null) {
                 onRecord(cut.toBuilder().setWallMs(wallMs).build(), before);
@@ -51,6 +52,6 @@ public final class StoryReplay implements Rebuild.Watcher {
                     .build();
             history.add(moves, ViewerHistory.notesOn(moves, before), opened.size());
         }
-        history.adopt(delivered.getStep().getOpening());
+        history.adopt(opening.getOpening());
     }
 }

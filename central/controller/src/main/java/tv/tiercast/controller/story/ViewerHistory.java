@@ -1,5 +1,10 @@
 package tv.tiercast.controller.story;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -39,9 +44,9 @@ public final class ViewerHistory {
     private static final int CEILING_MASK = NO_REQUEST - 1;
 
     private static final int NOTE_BITS = 5;
-    private static final int SAVED_PER_PLACING = 4;
+    private static final int MOST_PLACING_BYTES = 10 + 10 + 3 + 5;
 
-    private final RowRing rows = new RowRing();
+    private RowRing rows = new RowRing();
     private Placings placings = new Placings(0);
 
     /** What the rows of a record's changes will note of the ledger before it, so call it before the record is applied. */
@@ -158,58 +163,48 @@ public final class ViewerHistory {
         return history.story(viewer);
     }
 
-    /** The newest rows, oldest first. */
-    long[] rows(int viewers) {
-        LongArrayList kept = new LongArrayList();
-        rows.forNewest(keptRows(viewers), (a, b, c, d) -> {
-            kept.add(a);
-            kept.add(b);
-            kept.add(c);
-            kept.add(d);
-        });
-        return kept.toLongArray();
-    }
-
-    /** A placing is saved as its difference from the ledger, and from the placing before it, so that its numbers are small. */
-    SavedStories placingsAt(SiteSnapshot ledger) {
-        SavedStories.Builder saved = SavedStories.newBuilder();
+    /** Nothing may be added afterwards. */
+    FoldedStories foldedAt(SiteSnapshot ledger) {
+        // A placing is saved as its difference from the ledger, and from the placing before it, so that its numbers are small.
+        byte[] saved = new byte[MOST_PLACING_BYTES * ledger.getViewerCount()];
+        CodedOutputStream output = CodedOutputStream.newInstance(saved);
         long wallMs = 0;
-        for (int i = 0; i < ledger.getViewerCount(); i++) {
-            int at = placings.find(ledger.getViewer(i));
-            long earlierMs = wallMs;
-            wallMs = placings.when(at) >>> WALL_SHIFT;
-            saved.addPlacings(placings.what(at) - what(ledger, i))
-                    .addPlacings(wallMs - earlierMs)
-                    .addPlacings(placings.when(at) & LOSS_MASK)
-                    .addPlacings(Integer.rotateLeft((int) placings.rates(at), NOTE_BITS));
+        try {
+            for (int i = 0; i < ledger.getViewerCount(); i++) {
+                int at = placings.find(ledger.getViewer(i));
+                long earlierMs = wallMs;
+                wallMs = placings.when(at) >>> WALL_SHIFT;
+                output.writeSInt64NoTag(placings.what(at) - what(ledger, i));
+                output.writeSInt64NoTag(wallMs - earlierMs);
+                output.writeSInt64NoTag(placings.when(at) & LOSS_MASK);
+                output.writeSInt64NoTag(Integer.rotateLeft((int) placings.rates(at), NOTE_BITS));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        return saved.build();
+        return new FoldedStories(rows, ByteString.copyFrom(saved, 0, output.getTotalBytesWritten()));
     }
 
-    public void load(SavedStories image, SiteSnapshot ledger) {
-        if (image.getPlacingsCount() == SAVED_PER_PLACING * ledger.getViewerCount()) {
-            placings = new Placings(ledger.getViewerCount());
-            long wallMs = 0;
-            for (int i = 0; i < ledger.getViewerCount(); i++) {
-                int at = SAVED_PER_PLACING * i;
-                wallMs += image.getPlacings(at + 1);
-                int notes = Integer.rotateRight((int) image.getPlacings(at + 3), NOTE_BITS);
-                place(
-                        ledger.getViewer(i),
-                        what(ledger, i) + image.getPlacings(at),
-                        wallMs << WALL_SHIFT | image.getPlacings(at + 2),
-                        RowRing.pair(unsigned(ledger.getKbps(i)), unsigned(notes)));
-            }
-        } else {
+    /** The stories are as of that ledger. */
+    void load(FoldedStories stories, SiteSnapshot ledger) {
+        rows = stories.rows.copy();
+        if (stories.placings.isEmpty()) {
             adopt(ledger);
+            return;
         }
-        for (int at = 0; at + RowRing.WIDTH <= image.getRowsCount(); at += RowRing.WIDTH) {
-            rows.add(
-                    Integer.MAX_VALUE,
-                    image.getRows(at),
-                    image.getRows(at + 1),
-                    image.getRows(at + 2),
-                    image.getRows(at + 3));
+        placings = new Placings(ledger.getViewerCount());
+        CodedInputStream input = stories.placings.newCodedInput();
+        long wallMs = 0;
+        try {
+            for (int i = 0; i < ledger.getViewerCount(); i++) {
+                long what = what(ledger, i) + input.readSInt64();
+                wallMs += input.readSInt64();
+                long when = wallMs << WALL_SHIFT | input.readSInt64();
+                int notes = Integer.rotateRight((int) input.readSInt64(), NOTE_BITS);
+                place(ledger.getViewer(i), what, when, RowRing.pair(unsigned(ledger.getKbps(i)), unsigned(notes)));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.link;
 
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -19,7 +20,7 @@ class ShardInboxTest {
     private static final List<FromSite> SUMMARY = List.of(
             FromSite.newBuilder().setSummary(SiteSummary.getDefaultInstance()).build());
     private static final FromSite RECORD = FromSite.newBuilder()
-            .setAppend(SiteAppend.newBuilder().addSteps(ChainStep.getDefaultInstance()))
+            .setAppend(SiteAppend.newBuilder().addSteps(ByteString.EMPTY))
             .build();
 
     private final World world = new World(1);

@@ -1,5 +1,9 @@
 package tv.tiercast.controller.link;
 
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.core.chain.Steps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,13 +57,8 @@ class WireWeightTest {
     void aDamagedFrameIsRefusedOrReadsAsTheParserHasIt() throws IOException {
         AgentFrame.Builder sound =
                 AgentFrame.newBuilder().setNowMs(5).setProtocol(1).addRevocations("gone");
-        sound.addMessagesBuilder()
-                .setSite(3)
-                .getAppendBuilder()
-                .addStepsBuilder()
-                .getRecordBuilder()
-                .addChangesBuilder()
-                .setDevice("tv");
+        ChainStep step = Steps.of(SiteRecord.newBuilder().addChanges(Change.newBuilder().setDevice("tv")).build());
+        sound.addMessagesBuilder().setSite(3).getAppendBuilder().addSteps(step.toByteString());
         sound.addMessagesBuilder()
                 .getSummaryBuilder()
                 .addUntold(9)

@@ -76,7 +76,7 @@ class WriteTurnsTest {
         lone.replica.runFor(20);
         assertThat(lone.entries)
                 .flatMap(ShardEntry::getWritesList)
-                .flatMap(write -> write.getAppend().getStepsList())
+                .flatMap(write -> Steps.parsed(write.getAppend().getStepsList()))
                 .extracting(ChainStep::getRecord)
                 .containsExactly(first.getRecord(), second.getRecord());
     }
@@ -158,7 +158,7 @@ class WriteTurnsTest {
                 .addAllSteps(Stream.of(steps)
                         .map(step -> SiteFacts.of(
                                         step.hasOpening() ? Ledger.fromSnapshot(step.getOpening()) : new Ledger(site))
-                                .countedIn(step))
+                                .countedIn(step).toByteString())
                         .toList())
                 .setDeliveredVersion(FIRST_VERSION);
         lone.shard.onPeerMessage(

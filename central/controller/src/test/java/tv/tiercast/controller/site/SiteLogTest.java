@@ -136,8 +136,8 @@ class SiteLogTest {
     @Test
     void anUnknownFormatIsRefusedByName() {
         assertThatThrownBy(() -> Formats.entry(
-                        ShardEntry.newBuilder().setFormat(4).build().toByteString()))
-                .hasMessageContaining("format 4");
+                        ShardEntry.newBuilder().setFormat(5).build().toByteString()))
+                .hasMessageContaining("format 5");
     }
 
     private static SiteStep join(long version, long viewer, int kbps) {
@@ -157,7 +157,7 @@ class SiteLogTest {
     }
 
     private List<ViewerEvent> story(long viewer) {
-        StoryReplay replay = new StoryReplay(FoldedStories.parse(log.stories().about(viewer)));
+        StoryReplay replay = new StoryReplay(FoldedStories.of(log.folds().stories().about(viewer)));
         assertThat(new Rebuild(log.keeper().stored(), replay).flaw()).isNull();
         return replay.history().story(viewer);
     }

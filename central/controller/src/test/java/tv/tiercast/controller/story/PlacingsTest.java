@@ -77,12 +77,12 @@ class PlacingsTest {
     }
 
     private SavedStories.Builder image() {
-        return FoldedStories.parse(FoldedStories.of(history, ledger.snapshot()).saved()).toBuilder();
+        return FoldedStories.of(history, ledger.snapshot()).saved().toBuilder();
     }
 
     private ViewerHistory loaded(SavedStories.Builder image) {
         ViewerHistory loaded = new ViewerHistory();
-        loaded.load(image.build(), ledger.snapshot());
+        loaded.load(FoldedStories.of(image.build()), ledger.snapshot());
         return loaded;
     }
 

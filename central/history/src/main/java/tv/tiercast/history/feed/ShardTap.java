@@ -1,5 +1,9 @@
 package tv.tiercast.history.feed;
 
+import com.google.protobuf.ByteString;
+import tv.tiercast.history.feed.wire.DeliveredOpening;
+import tv.tiercast.history.feed.wire.DeliveredRecord;
+import tv.tiercast.core.chain.StoredStep;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -57,11 +61,17 @@ public final class ShardTap implements Chronicler {
     }
 
     @Override
-    public void onRecord(SiteRecord record, long loggedWallMs) {
-        int site = record.getSite();
-        long parent = record.getParent() == 0 ? record.getVersion() - 1 : record.getParent();
-        boolean followed = versions.get(site) == parent && spool.offer(noteOf(Steps.of(record), false, loggedWallMs));
-        if (!followed || !versions.compareAndSet(site, parent, record.getVersion())) {
+    public void onRecord(StoredStep record, long lateWallMs, long loggedWallMs) {
+        int site = record.site();
+        ByteString step = record.bytes();
+        boolean followed = versions.get(site) == record.parent()
+                && spool.offerLater(step.size(), () -> FeedNote.newBuilder()
+                        .setRecord(DeliveredRecord.newBuilder()
+                                .setSite(site)
+                                .setStep(step)
+                                .setLateWallMs(lateWallMs)
+                                .setLoggedWallMs(loggedWallMs)));
+        if (!followed || !versions.compareAndSet(site, record.parent(), record.version())) {
             onLost(site);
         }
     }
@@ -69,12 +79,15 @@ public final class ShardTap implements Chronicler {
     @Override
     public void onOpening(SiteSnapshot opening, EndedCut endedCut, boolean afterLoss, long loggedWallMs) {
         int site = opening.getSite();
-        ChainStep step =
-                ChainStep.newBuilder().setOpening(opening).setEndedCut(endedCut).build();
         boolean followed = versions.get(site) != NOT_FOLLOWED
-                && spool.offerLarge(
+                && spool.offerLater(
                         BYTES_PER_VIEWER * (opening.getViewerCount() + endedCut.getPlacesCount()),
-                        () -> noteOf(step, afterLoss, loggedWallMs));
+                        () -> FeedNote.newBuilder()
+                                .setOpening(DeliveredOpening.newBuilder()
+                                        .setOpening(opening)
+                                        .setEndedCut(endedCut)
+                                        .setAfterLoss(afterLoss)
+                                        .setLoggedWallMs(loggedWallMs)));
         versions.set(site, followed ? opening.getVersion() : NOT_FOLLOWED);
     }
 
@@ -138,7 +151,7 @@ public final class ShardTap implements Chronicler {
     @SuppressWarnings("ReferenceEquality") // a lineup is replaced when anything changes
     private boolean hasSent(Lineup lineup) {
         if (lineup != sentLineup
-                && spool.offerLarge(
+                && spool.offerLater(
                         0, // the controller holds it anyway
                         () -> FeedNote.newBuilder()
                                 .setCatalog(lineup.config().toBuilder().clearSites()))) {
@@ -148,15 +161,7 @@ public final class ShardTap implements Chronicler {
     }
 
     private boolean copy(StoredChain stored) {
-        return spool.offerLarge(
+        return spool.offerLater(
                 stored.getSerializedSize(), () -> FeedNote.newBuilder().setCopy(stored));
-    }
-
-    private static FeedNote.Builder noteOf(ChainStep step, boolean afterLoss, long loggedWallMs) {
-        return FeedNote.newBuilder()
-                .setStep(DeliveredStep.newBuilder()
-                        .setStep(step)
-                        .setAfterLoss(afterLoss)
-                        .setLoggedWallMs(loggedWallMs));
     }
 }

@@ -50,8 +50,8 @@ public final class Spool {
         return add(encoded.size(), () -> encoded);
     }
 
-    /** For a note that takes long to encode. The taker does that. */
-    boolean offerLarge(long bytes, Supplier<FeedNote.Builder> note) {
+    /** For a note that is mostly bytes already, or takes long to encode. The taker does that. */
+    boolean offerLater(long bytes, Supplier<FeedNote.Builder> note) {
         return add(bytes, () -> note.get().build().toByteString());
     }
 

@@ -1,5 +1,8 @@
 package tv.tiercast.history.follow;
 
+import tv.tiercast.history.feed.wire.DeliveredOpening;
+import tv.tiercast.history.feed.wire.DeliveredRecord;
+import tv.tiercast.core.chain.Steps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
@@ -77,7 +80,8 @@ public final class FleetFollower {
     public void read(FeedNote note) {
         try {
             switch (note.getKindCase()) {
-                case STEP -> onStep(note.getStep());
+                case RECORD -> onRecord(note.getRecord());
+                case OPENING -> onOpening(note.getOpening());
                 case COPY -> onCopy(note.getCopy());
                 case ALARM -> site(note.getAlarm().getSite()).onAlarm(note.getAlarm());
                 case REFUSAL -> onRefusal(note.getRefusal());
@@ -118,24 +122,15 @@ public final class FleetFollower {
         minutes.values().forEach(ShardMinute::spoil);
     }
 
-    private void onStep(DeliveredStep delivered) {
-        ChainStep step = delivered.getStep();
-        int site = step.hasOpening()
-                ? step.getOpening().getSite()
-                : step.getRecord().getSite();
-        if (lostSites.contains(site)) {
-            onRowsLost();
-        } else if (step.hasOpening()) {
-            follow(
-                    site,
-                    follower -> follower.onOpening(
-                            step.getOpening(),
-                            step.getEndedCut(),
-                            delivered.getAfterLoss(),
-                            delivered.getLoggedWallMs()));
-        } else {
-            follow(site, follower -> follower.onRecord(step.getRecord(), delivered.getLoggedWallMs()));
-        }
+    private void onRecord(DeliveredRecord delivered) {
+        follow(delivered.getSite(), follower -> follower.onRecord(
+                Steps.dated(Steps.parse(delivered.getStep()).getRecord(), delivered.getLateWallMs()),
+                delivered.getLoggedWallMs()));
+    }
+
+    private void onOpening(DeliveredOpening delivered) {
+        follow(delivered.getOpening().getSite(), follower -> follower.onOpening(
+                delivered.getOpening(), delivered.getEndedCut(), delivered.getAfterLoss(), delivered.getLoggedWallMs()));
     }
 
     private void onCopy(StoredChain copy) {
@@ -145,6 +140,10 @@ public final class FleetFollower {
     }
 
     private void follow(int site, Consumer<SiteFollower> change) {
+        if (lostSites.contains(site)) {
+            onRowsLost();
+            return;
+        }
         try {
             change.accept(site(site));
         } catch (RuntimeException e) {

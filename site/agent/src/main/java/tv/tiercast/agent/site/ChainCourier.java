@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import tv.tiercast.core.chain.StoredStep;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -99,7 +100,7 @@ final class ChainCourier {
         if (way == null) {
             return;
         }
-        if (!repeat && (!timing || message.getAppend().getStepsList().stream().anyMatch(ChainStep::hasOpening))) {
+        if (!repeat && (!timing || message.getAppend().getStepsList().stream().anyMatch(step -> new StoredStep(step).isOpening()))) {
             copiedMs.put(way.link(), nowMs);
         }
         timedMs = timing ? timedMs : nowMs;

@@ -92,12 +92,13 @@ final class WatchedChain {
     }
 
     void onAppend(SiteAppend append) {
-        append.getStepsList().forEach(step -> written.put(Steps.versionOf(step), step));
+        List<ChainStep> steps = Steps.parsed(append.getStepsList());
+        steps.forEach(step -> written.put(Steps.versionOf(step), step));
         SiteGrant grant = grantByOwner.get(append.getClockId());
         if (grant == null) {
             return;
         }
-        for (ChainStep step : append.getStepsList()) {
+        for (ChainStep step : steps) {
             if (step.hasOpening() && !proposed.containsKey(Steps.versionOf(step))) {
                 noteSource(grant, step.getSource(), append.getDeliveredVersion());
             }
@@ -107,7 +108,7 @@ final class WatchedChain {
 
     /** An owner that lives opens the site from the last step that it sent to the forwarder, and not from the log's end. */
     private void noteSource(SiteGrant grant, long source, long deliveredVersion) {
-        List<ChainStep> granted = grant.getChain().getTailList();
+        List<ChainStep> granted = Steps.parsed(grant.getChain().getTailList());
         boolean fromGrant = grant.hasChain()
                 ? source == endOf(grant.getChain())
                         || (!granted.isEmpty() && source == granted.get(0).getSource())
@@ -126,8 +127,8 @@ final class WatchedChain {
             writeGranted(
                     grant.getOwner().getEpoch(),
                     decisionsOf(StoredChain.newBuilder()
-                            .setBase(step.getOpening())
-                            .addAllTail(tail)
+                            .setSnapshot(step.getOpening().toByteString())
+                            .addAllTail(Steps.encoded(List.copyOf(tail)))
                             .build()));
         }
     }
@@ -199,7 +200,7 @@ final class WatchedChain {
     }
 
     private static long endOf(StoredChain chain) {
-        return chain.getTailList().stream()
+        return Steps.parsed(chain.getTailList()).stream()
                 .mapToLong(Steps::versionOf)
                 .reduce(baseOf(chain).getVersion(), Math::max);
     }
@@ -211,7 +212,7 @@ final class WatchedChain {
                 .setSnapshot(baseOf(chain))
                 .setBudgetKbps(ledger.budgetKbps())
                 .build());
-        for (ChainStep step : chain.getTailList()) {
+        for (ChainStep step : Steps.parsed(chain.getTailList())) {
             Decision.Builder decision = Decision.newBuilder();
             if (step.hasOpening()) {
                 ledger = Ledger.fromSnapshot(step.getOpening());

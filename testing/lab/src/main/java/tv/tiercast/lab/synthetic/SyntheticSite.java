@@ -1,5 +1,6 @@
 package tv.tiercast.lab.synthetic;
 
+import tv.tiercast.core.chain.StoredStep;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.OptionalLong;
@@ -225,7 +226,7 @@ final class SyntheticSite implements SyntheticWorld {
 
     @Override
     public void send(SiteAppend append, boolean repeat) {
-        append.getStepsList().forEach(step -> stores.onSent(Steps.versionOf(step), lane.nowNanos()));
+        append.getStepsList().forEach(step -> stores.onSent(new StoredStep(step).version(), lane.nowNanos()));
         lane.tally().appends++;
         lane.tally().repeats += repeat ? 1 : 0;
         lane.links().toLeader(header().setAppend(append).build());

@@ -165,8 +165,7 @@ class PlantedChainBugTest {
                 "controller",
                 AgentFrame::newBuilder,
                 frame -> frame.getMessagesList()
-                        .forEach(message -> message.getAppend()
-                                .getStepsList()
+                        .forEach(message -> Steps.parsed(message.getAppend().getStepsList())
                                 .forEach(step -> receipts.add(ToSite.newBuilder()
                                         .setSite(message.getSite())
                                         .setReceipt(SiteReceipt.newBuilder()

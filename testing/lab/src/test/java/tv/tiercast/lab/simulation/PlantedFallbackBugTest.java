@@ -1,5 +1,6 @@
 package tv.tiercast.lab.simulation;
 
+import tv.tiercast.core.chain.Steps;
 import static tv.tiercast.lab.simulation.PlantedBug.assertCaught;
 
 import java.util.ArrayList;
@@ -92,7 +93,7 @@ class PlantedFallbackBugTest {
                         "controller",
                         AgentFrame::newBuilder,
                         frame -> frame.getMessagesBuilderList().forEach(message -> {
-                            if (message.getAppend().getStepsList().stream()
+                            if (Steps.parsed(message.getAppend().getStepsList()).stream()
                                     .anyMatch(step -> step.getRecord().getEarly())) {
                                 message.getAppendBuilder().clearSteps();
                             }

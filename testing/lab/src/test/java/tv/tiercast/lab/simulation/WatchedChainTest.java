@@ -72,7 +72,7 @@ class WatchedChainTest {
         chain.onGrant(grant(3, 14)
                 .setEndEpoch(1)
                 .setChain(StoredChain.newBuilder()
-                        .setBase(SiteSnapshot.newBuilder().setVersion(1_024)))
+                        .setSnapshot(SiteSnapshot.newBuilder().setVersion(1_024).build().toByteString()))
                 .build());
         chain.onDeclared(
                 DeclaredBudget.newBuilder().setRevision(1).addRefused(7).build());
@@ -93,7 +93,7 @@ class WatchedChainTest {
     private static SiteAppend append(SiteRecord.Builder record) {
         return SiteAppend.newBuilder()
                 .setClockId(11)
-                .addSteps(Steps.of(record.build()))
+                .addSteps(Steps.of(record.build()).toByteString())
                 .build();
     }
 }
