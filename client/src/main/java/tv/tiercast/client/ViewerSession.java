@@ -219,9 +219,7 @@ public final class ViewerSession {
         if (nowUs >= resyncAtUs) {
             greet(nowUs);
         }
-        if (welcomed && checkIns.isDue(nextUs) && host.hasStandby()) {
-            host.wakeAt(checkIns.bookSlot(nowUs, siteUs(nowUs)));
-        }
+        bookCheckIn(nextUs, nowUs);
     }
 
     /** Requests carry no measurement until the next one is taken. */
@@ -446,12 +444,20 @@ public final class ViewerSession {
         firstRetryUs = Math.min(longestUs, Math.max(FIRST_RETRY_US, waitedUs));
     }
 
+    private void bookCheckIn(long ifDueByUs, long nowUs) {
+        if (welcomed && checkIns.isDue(ifDueByUs) && host.hasStandby()) {
+            host.wakeAt(checkIns.bookSlot(nowUs, siteUs(nowUs)));
+        }
+    }
+
     private void onStandby(Standby standby, long nowUs) {
         if (standby.getNonce() == 0) {
             if (checkIns.onAnnounced(standby)) {
                 host.onStandbys(Stream.concat(Stream.of(standby.getAddress()), standby.getOthersList().stream())
                         .flatMap(address -> parse(address).stream())
                         .toList());
+                // Until it has checked in, no standby can tell it of a cut.
+                bookCheckIn(nowUs, nowUs);
             }
         } else if (checkIns.onAnswer(standby, nowUs) && standby.getStandsIn()) {
             moveTo(

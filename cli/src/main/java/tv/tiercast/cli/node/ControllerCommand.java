@@ -42,10 +42,10 @@ import tv.tiercast.runtime.real.RealPlatform;
         })
 public final class ControllerCommand implements Runnable {
     /** With room for garbage, at some 700 viewers a site. */
-    private static final long HEAP_BYTES_PER_SITE = 700_000;
+    private static final long HEAP_BYTES_PER_SITE = 200_000;
 
     /** What a burst in a shortage makes the heap grow to. Taking that memory only then would stall the disk and the shards. */
-    private static final long HEAP_BYTES_PER_VIEWER = 5_000;
+    private static final long HEAP_BYTES_PER_VIEWER = 500;
 
     private static final String SOFT_HEAP_LIMIT = "SoftMaxHeapSize";
 

@@ -194,7 +194,7 @@ class ChainKeeperTest extends ScriptedChain {
     @ParameterizedTest
     @MethodSource
     void aRecordWithUnfitRowsChangesNoLedger(SiteRecord.Builder unfit) {
-        assertThat(objectionTo(next().mergeFrom(unfit.build()))).isNotEmpty();
+        assertThat(objectionTo(next().mergeFrom(unfit.build()))).isNotEmpty().doesNotContain("miscounted");
     }
 
     static Stream<SiteRecord.Builder> aRecordWithUnfitRowsChangesNoLedger() {
@@ -261,7 +261,9 @@ class ChainKeeperTest extends ScriptedChain {
     /** Returns what is wrong with a record that only a reader can judge, which must change no ledger. */
     String objectionTo(SiteRecord.Builder record) {
         SiteSnapshot before = shard.end().snapshot();
-        assertThat(append(record).getStoredVersion()).isEqualTo(record.getVersion());
+        ChainStep.Builder step = Steps.parse(encoded(Steps.of(record.build()))).toBuilder();
+        step.getCountsBuilder().clearLoadKbps(); // so that it passes for being within any budget
+        assertThat(store(report().addSteps(step.build().toByteString()).build()).getStoredVersion()).isEqualTo(record.getVersion());
         assertThat(shard.end().snapshot()).isEqualTo(before);
         store(report().setDeliveredVersion(record.getVersion()).build());
         Rebuild rebuilt = new Rebuild(shard.keeper.stored());

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import java.util.concurrent.Executor;
 import java.util.Arrays;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.controller.story.FoldedStories;
@@ -95,28 +96,28 @@ final class SiteFolds {
 
     /** Begins a fold if its time has come, and takes one that has ended. Returns the flaw that it has found, if any. */
     @Nullable
-    String tick(SiteHost host) {
+    String tick(Executor folder, long nowMs, long wallMs) {
         long bytes = keeper.unfoldedBytes();
         if (running == null && bytes > 0) {
             long waitMs = LEAST_WAIT_MS + spread(WAIT_SPREAD_MS) + (bytes > dueBytes() ? 0 : OLDEST_STEP_MS);
-            foldAtMs = Math.min(foldAtMs, host.nowMs() + waitMs);
-            if (host.nowMs() >= foldAtMs || bytes > 2 * dueBytes() || keeper.unfoldedCopies() > MOST_COPIES) {
-                host.node().folder().execute(begin());
+            foldAtMs = Math.min(foldAtMs, nowMs + waitMs);
+            if (nowMs >= foldAtMs || bytes > 2 * dueBytes() || keeper.unfoldedCopies() > MOST_COPIES) {
+                folder.execute(begin());
             }
         }
-        return takeResult(host);
+        return takeResult(wallMs);
     }
 
     /** Follows each append. Returns as {@link #tick} does. */
     @Nullable
-    String keepWithinBound(SiteHost host) {
+    String keepWithinBound(long wallMs) {
         if (!isPastBound()) {
             return null;
         }
-        String found = takeResult(host);
+        String found = takeResult(wallMs);
         if (isPastBound()) {
             begin().run();
-            found = takeResult(host);
+            found = takeResult(wallMs);
         }
         return found;
     }
@@ -145,7 +146,7 @@ final class SiteFolds {
         return running;
     }
 
-    private @Nullable String takeResult(SiteHost host) {
+    private @Nullable String takeResult(long wallMs) {
         Fold fold = running;
         Fold.Result result = fold == null ? null : fold.result();
         if (fold == null || result == null) {
@@ -158,7 +159,7 @@ final class SiteFolds {
         if (result.flaw() != null) {
             flaw = LogFlaw.newBuilder()
                     .setEpoch(fold.epoch)
-                    .setFoundWallMs(host.node().clock().likeliestMs())
+                    .setFoundWallMs(wallMs)
                     .build();
         }
         return result.flaw();

@@ -182,7 +182,7 @@ public final class StoredSite implements SiteView {
         }
         afterEntry();
         survey.tick();
-        onFolded(log.folds().tick(host));
+        onFolded(log.folds().tick(host.node().folder(), host.nowMs(), wallMs()));
         if (agents.isGrantOnItsWay()) {
             owner.onSignOfLife();
         }
@@ -439,7 +439,7 @@ public final class StoredSite implements SiteView {
         if (log.budgetVersion() != budgetVersion) {
             sample();
         }
-        onFolded(log.folds().keepWithinBound(host));
+        onFolded(log.folds().keepWithinBound(wallMs));
     }
 
     private void onFolded(@Nullable String flaw) {

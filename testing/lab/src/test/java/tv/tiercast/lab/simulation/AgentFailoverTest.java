@@ -49,6 +49,19 @@ class AgentFailoverTest {
     }
 
     @Test
+    void viewersThatJoinedJustBeforeTheOwnerFailedHearOfTheStandbysCut() {
+        JsonNode summary = play(FLEET.replace("duration_s: 25", "duration_s: 8") + """
+                turnover_per_hour: 360
+                events:
+                  - {at_s: 3.995, do: kill, node: agent-of-site-0}
+                  - {at_s: 4, do: budget, to_share_of_need: 0.3, by: link}
+                """);
+
+        assertThat(summary.at("/time_to_fit_ms/n").asInt()).isGreaterThan(100);
+        assertThat(summary.at("/time_to_fit_ms/max").asDouble()).isLessThan(250);
+    }
+
+    @Test
     void aStandbyFitsAnOperatorsCutBeforeItOwnsTheSite() {
         JsonNode summary = play(FLEET + """
                 events:
