@@ -68,7 +68,13 @@ class BadSiteTest {
             for (int times = random.nextInt(4); times > 0; times--) {
                 if (message.getAppend().getStepsCount() > 0 && random.nextInt(4) != 0) {
                     message.getAppendBuilder()
-                            .setSteps(0, Spoiler.spoil(Steps.parse(message.getAppend().getSteps(0)), random).toByteString());
+                            .setSteps(
+                                    0,
+                                    Spoiler.spoil(
+                                                    Steps.parse(
+                                                            message.getAppend().getSteps(0)),
+                                                    random)
+                                            .toByteString());
                 } else if (random.nextInt(4) != 0) {
                     message.setField(body, Spoiler.spoil((Message) message.getField(body), random));
                 } else {

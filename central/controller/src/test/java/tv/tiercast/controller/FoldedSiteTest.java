@@ -1,10 +1,5 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.core.chain.Rebuild;
-import tv.tiercast.controller.query.SiteAlarm;
-import tv.tiercast.controller.site.SiteLog;
-import tv.tiercast.controller.operator.SiteView;
-import tv.tiercast.controller.site.StoredSite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -13,12 +8,17 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.query.FindViewer;
 import tv.tiercast.controller.query.Page;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.Reply;
+import tv.tiercast.controller.query.SiteAlarm;
 import tv.tiercast.controller.query.ViewerTrace;
+import tv.tiercast.controller.site.SiteLog;
+import tv.tiercast.controller.site.StoredSite;
 import tv.tiercast.controller.story.ViewerHistory;
+import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.BrokenRule;
@@ -94,14 +94,21 @@ class FoldedSiteTest {
 
     @Test
     void aQuietSitesFlawIsFoundAndRaisesAnAlarm() throws Exception {
-        agent.store(Steps.of(agent.next().addChanges(Change.newBuilder().setViewer(99).setChannel(1)).build()));
+        agent.store(Steps.of(agent.next()
+                .addChanges(Change.newBuilder().setViewer(99).setChannel(1))
+                .build()));
         agent.deliver();
         assertThat(isAlarmed()).isFalse();
 
         cluster.run(320_000);
 
         assertThat(isAlarmed()).isTrue();
-        assertThat(cluster.<Boolean>read(0, 0, site -> new SiteLog(((StoredSite) site).log().image(), 0).image().hasFlaw()))
+        assertThat(cluster.<Boolean>read(
+                        0,
+                        0,
+                        site -> new SiteLog(((StoredSite) site).log().image(), 0)
+                                .image()
+                                .hasFlaw()))
                 .as("it is in a snapshot")
                 .isTrue();
         assertThat(agent.deliver().getBroken()).isEqualTo(BrokenRule.UNFIT_STEP);
@@ -117,7 +124,10 @@ class FoldedSiteTest {
         agent.store(agent.opening(Ledger.MAX_VIEWERS - 1));
 
         for (int at = 0; at < 3; at++) {
-            assertThat(cluster.reply(at, 0, Query.newBuilder().setCopy(0)).getCopy().getLedger().getViewerCount())
+            assertThat(cluster.reply(at, 0, Query.newBuilder().setCopy(0))
+                            .getCopy()
+                            .getLedger()
+                            .getViewerCount())
                     .isEqualTo(Ledger.MAX_VIEWERS);
         }
         agent.claim();

@@ -1,7 +1,5 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.core.chain.Steps;
-import tv.tiercast.core.chain.StoredStep;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -42,6 +40,8 @@ import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.Rebuild;
+import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.config.NetworkConfig;

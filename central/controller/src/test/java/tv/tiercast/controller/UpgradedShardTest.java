@@ -1,10 +1,10 @@
 package tv.tiercast.controller;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnknownFieldSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.TestCluster.declaration;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,7 +14,6 @@ import tv.tiercast.controller.operator.SavedStories;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.site.SiteLog;
-import tv.tiercast.controller.story.FoldedStories;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.core.ledger.Budgets;
@@ -89,8 +88,13 @@ class UpgradedShardTest {
 
     /** A packed field is its numbers' bytes. */
     private static ByteString placingsOf(SavedStories stories) {
-        UnknownFieldSet.Field packed = UnknownFieldSet.Field.newBuilder().addLengthDelimited(stories.getPlacings()).build();
-        return UnknownFieldSet.newBuilder().addField(SiteImage.PLACINGS_FIELD_NUMBER, packed).build().toByteString();
+        UnknownFieldSet.Field packed = UnknownFieldSet.Field.newBuilder()
+                .addLengthDelimited(stories.getPlacings())
+                .build();
+        return UnknownFieldSet.newBuilder()
+                .addField(SiteImage.PLACINGS_FIELD_NUMBER, packed)
+                .build()
+                .toByteString();
     }
 
     private static SiteRequest join(int viewer) {

@@ -219,7 +219,10 @@ final class WritingAgent implements LinkHandler {
         return header().setAppend(SiteAppend.newBuilder()
                 .setEpoch(grant.getOwner().getEpoch())
                 .setClockId(clockId)
-                .addAllSteps(Stream.of(steps).map(this::counted).map(ChainStep::toByteString).toList())
+                .addAllSteps(Stream.of(steps)
+                        .map(this::counted)
+                        .map(ChainStep::toByteString)
+                        .toList())
                 .setDeliveredVersion(deliveredVersion)
                 .setSavedRevision(savedRevision)
                 .setKnownRevision(declared.getRevision()));

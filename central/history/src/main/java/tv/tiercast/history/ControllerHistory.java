@@ -1,6 +1,5 @@
 package tv.tiercast.history;
 
-import tv.tiercast.core.chain.StoredStep;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +17,7 @@ import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.operator.HealthCheck;
 import tv.tiercast.controller.operator.ShardView;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.history.ask.GapFiller;
 import tv.tiercast.history.ask.InquiryExchange;
 import tv.tiercast.history.ask.Investigation;
@@ -31,7 +31,6 @@ import tv.tiercast.history.store.HistoryTable;
 import tv.tiercast.history.store.Housekeeper;
 import tv.tiercast.protocol.chain.EndedCut;
 import tv.tiercast.protocol.ledger.Refusal;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;

@@ -368,7 +368,8 @@ class KeptHistoryTest {
             if (second > 60) {
                 ledger.apply(
                         SiteRecord.newBuilder().setVersion(ledger.version() + 1).build());
-                tap.onRecord(ThreeHistories.stored(idle.setVersion(ledger.version()).build()), 0, START_MS + second * 1000L);
+                tap.onRecord(
+                        ThreeHistories.stored(idle.setVersion(ledger.version()).build()), 0, START_MS + second * 1000L);
             }
             tap.onTick(shard, START_MS + second * 1000L, true, true);
         }

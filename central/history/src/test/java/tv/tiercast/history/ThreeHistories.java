@@ -1,7 +1,5 @@
 package tv.tiercast.history;
 
-import tv.tiercast.core.chain.Steps;
-import tv.tiercast.core.chain.StoredStep;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -23,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.query.Queries;
 import tv.tiercast.controller.query.SiteAlarm;
+import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
@@ -142,7 +142,8 @@ final class ThreeHistories implements AutoCloseable {
     /** As a replica has it. A record that names no parent follows the version before it. */
     static StoredStep stored(SiteRecord record) {
         long parent = record.getParent() == 0 ? record.getVersion() - 1 : record.getParent();
-        return new StoredStep(Steps.of(record.toBuilder().setParent(parent).build()).toByteString());
+        return new StoredStep(
+                Steps.of(record.toBuilder().setParent(parent).build()).toByteString());
     }
 
     /** As when a replica is sent a snapshot in place of the records. */

@@ -1,6 +1,5 @@
 package tv.tiercast.cli.rehearsal;
 
-import tv.tiercast.core.chain.Steps;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -11,6 +10,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.ChainKeeper;
+import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.CatalogContents;
@@ -114,7 +114,8 @@ final class ShadowController implements LinkHandler {
         if (message.hasAppend()) {
             send(ToSite.newBuilder()
                     .setReceipt(keeper.append(
-                            message.getAppend(), (step, lateWallMs, before) -> ledger = Chain.follow(ledger, Steps.parse(step.bytes())))));
+                            message.getAppend(),
+                            (step, lateWallMs, before) -> ledger = Chain.follow(ledger, Steps.parse(step.bytes())))));
             if (uncut == null && ledger.size() == ShadowViewers.COUNT) {
                 uncut = ledger.snapshot();
             }

@@ -1,7 +1,6 @@
 package tv.tiercast.core.chain;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -9,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.CountLimit;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.BrokenRule;
-import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.chain.KeptStep;
 import tv.tiercast.protocol.chain.LateInstall;
@@ -20,7 +18,6 @@ import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Owner;
-import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
  * What a replica keeps of one site. It grants epochs, and stores the owner's steps by their counts, without a ledger. Every
@@ -101,7 +98,9 @@ public final class ChainKeeper {
 
     /** For a {@link Rebuild}, on any thread. It copies no bytes. */
     public StoredChain stored() {
-        return bytes.toMessage().addAllTail(Lists.transform(tail.steps(), StoredStep::bytes)).build();
+        return bytes.toMessage()
+                .addAllTail(Lists.transform(tail.steps(), StoredStep::bytes))
+                .build();
     }
 
     /** A rebuild, which takes a millisecond or more. */
@@ -170,7 +169,8 @@ public final class ChainKeeper {
         }
         long endEpoch = end().owner().getEpoch();
         if (endEpoch == 0 || endEpoch != claim.getWholeTableEpoch()) {
-            grant.setChain(bytes.sinceOpening(delivered().site()).addAllTail(Lists.transform(tail.steps(), StoredStep::bytes)));
+            grant.setChain(bytes.sinceOpening(delivered().site())
+                    .addAllTail(Lists.transform(tail.steps(), StoredStep::bytes)));
         }
         return grant.setFirstVersion(firstVersion)
                 .setDeclared(declared.message())

@@ -120,7 +120,14 @@ public record SiteFacts(
     }
 
     private static SiteFacts counted(
-            int site, long version, Owner by, long underConfig, Budget under, long underKbps, Holds held, StepCounts counts) {
+            int site,
+            long version,
+            Owner by,
+            long underConfig,
+            Budget under,
+            long underKbps,
+            Holds held,
+            StepCounts counts) {
         return new SiteFacts(
                 site,
                 version,

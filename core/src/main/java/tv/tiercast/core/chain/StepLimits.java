@@ -6,8 +6,6 @@ import java.util.Set;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.chain.BrokenRule;
-import tv.tiercast.protocol.chain.ChainStep;
-import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Owner;
@@ -86,7 +84,9 @@ public final class StepLimits {
         require(
                 step.budget().getSerializedSize() <= MAX_BUDGET_BYTES,
                 "its budget has over " + MAX_BUDGET_BYTES + " bytes");
-        Holds holds = step.isOpening() ? step.opening().getOpening().getHolds() : step.terms().getHolds();
+        Holds holds = step.isOpening()
+                ? step.opening().getOpening().getHolds()
+                : step.terms().getHolds();
         require(holds.getSerializedSize() <= MAX_HOLDS_BYTES, "its holds have over " + MAX_HOLDS_BYTES + " bytes");
         if (step.isOpening()) {
             checkOpening(step.opening().getOpening(), owner);
@@ -113,7 +113,8 @@ public final class StepLimits {
                 + record.getRenewalsCount());
         record.getRefusalsList().forEach(StepLimits::checkKept);
         record.getIdleLeavesList().forEach(StepLimits::checkKept);
-        record.getRenewalsList().forEach(renewal -> checkPort(renewal.getTicket().getPort()));
+        record.getRenewalsList()
+                .forEach(renewal -> checkPort(renewal.getTicket().getPort()));
         require(
                 !record.hasCohorts() || (long) parent.groups().limit() * parent.deviceCount() <= MAX_COHORTS,
                 "the site has too many cohorts");

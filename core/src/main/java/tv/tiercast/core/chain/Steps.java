@@ -1,13 +1,12 @@
 package tv.tiercast.core.chain;
 
-import tv.tiercast.protocol.chain.BrokenRule;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
-import java.io.IOException;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.common.collect.Lists;
+import java.io.IOException;
 import java.util.List;
-import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -64,7 +63,9 @@ public final class Steps {
 
     /** The record as of about the time of its delivery. The time is 0 if it was not late. */
     public static SiteRecord dated(SiteRecord record, long lateWallMs) {
-        return lateWallMs == 0 ? record : record.toBuilder().setWallMs(lateWallMs).build();
+        return lateWallMs == 0
+                ? record
+                : record.toBuilder().setWallMs(lateWallMs).build();
     }
 
     static BrokenRuleException malformed(IOException cause) {

@@ -1,24 +1,25 @@
 package tv.tiercast.core.chain;
 
-import tv.tiercast.protocol.ledger.Budget;
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
-import tv.tiercast.protocol.chain.ChainStep;
-import tv.tiercast.protocol.ledger.Change;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
-import java.io.IOException;
 import com.google.protobuf.InvalidProtocolBufferException;
-import tv.tiercast.core.ledger.Ledger;
+import com.google.protobuf.WireFormat;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.chain.StepCounts;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
-import tv.tiercast.protocol.chain.StepCounts;
-import com.google.protobuf.WireFormat;
-import static java.util.Objects.requireNonNull;
-import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
 /**
  * A step as a replica holds it: its bytes, and the few fields by which it is checked and described. A record's rows are most
@@ -121,7 +122,8 @@ public final class StoredStep {
             for (int i = 0; i < ledger.getViewerCount(); i++) {
                 visit.accept(ledger.getViewer(i));
             }
-            ledger.getRefusalsList().forEach(kept -> visit.accept(kept.getRefusal().getViewer()));
+            ledger.getRefusalsList()
+                    .forEach(kept -> visit.accept(kept.getRefusal().getViewer()));
         }
     }
 
@@ -170,7 +172,9 @@ public final class StoredStep {
         for (int start = 0, tag; (tag = input.readTag()) != 0; start = input.getTotalBytesRead()) {
             // A parser would merge the two.
             StepLimits.require(
-                    !(tag == RECORD && hasRecord) && !(tag == COUNTS && hasCounts()) && !(tag == OPENING && isOpening()),
+                    !(tag == RECORD && hasRecord)
+                            && !(tag == COUNTS && hasCounts())
+                            && !(tag == OPENING && isOpening()),
                     "it has a part twice");
             if (tag == RECORD) {
                 int outer = input.pushLimit(input.readRawVarint32());

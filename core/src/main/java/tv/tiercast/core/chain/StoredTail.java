@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.protocol.chain.BrokenRule;
-import tv.tiercast.protocol.chain.ChainStep;
 
 /** The steps that a replica has stored and that are not known to be delivered, with the facts that each leads to. */
 final class StoredTail {

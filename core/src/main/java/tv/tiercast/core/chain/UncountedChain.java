@@ -1,15 +1,15 @@
 package tv.tiercast.core.chain;
 
-import tv.tiercast.protocol.chain.BrokenRule;
 import com.google.protobuf.ByteString;
-import tv.tiercast.protocol.chain.ChainStep;
 import java.util.function.Function;
-import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.chain.BrokenRule;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteReceipt;
-import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.chain.StoredChain;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /**
  * Converts what release 0.7.0 has stored of a site, whose steps have no counts. Its log also has the steps that its replicas
@@ -33,7 +33,10 @@ public final class UncountedChain {
             chain.add(step);
             stored.addTail(chain.countedEnd().toByteString());
         }
-        return old.toBuilder().setChain(stored).setFacts(chain.baseFacts().toMessage()).build();
+        return old.toBuilder()
+                .setChain(stored)
+                .setFacts(chain.baseFacts().toMessage())
+                .build();
     }
 
     /**

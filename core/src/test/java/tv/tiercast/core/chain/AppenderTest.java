@@ -89,7 +89,8 @@ class AppenderTest {
         appender.repeatNow();
         appender.flush();
 
-        assertThat(Lists.transform(sent, append -> Lists.transform(Steps.parsed(append.getStepsList()), Steps::versionOf)))
+        assertThat(Lists.transform(
+                        sent, append -> Lists.transform(Steps.parsed(append.getStepsList()), Steps::versionOf)))
                 .containsExactly(List.of(1L, 2L), List.of(3L));
     }
 }

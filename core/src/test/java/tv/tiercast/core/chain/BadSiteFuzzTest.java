@@ -35,7 +35,10 @@ class BadSiteFuzzTest {
                 SiteAppend.Builder append = honest.toBuilder();
                 int which = random.nextInt(append.getStepsCount());
                 for (int times = 1 + random.nextInt(3); times > 0; times--) {
-                    append.setSteps(which, Spoiler.spoil(Steps.parse(append.getSteps(which)), random).toByteString());
+                    append.setSteps(
+                            which,
+                            Spoiler.spoil(Steps.parse(append.getSteps(which)), random)
+                                    .toByteString());
                 }
                 offer(new ChainKeeper(before), append.build());
             }

@@ -1,6 +1,5 @@
 package tv.tiercast.core.chain;
 
-import tv.tiercast.protocol.ledger.SiteSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -27,6 +26,7 @@ import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** What a replica grants and stores, also for a site that breaks the rules. */
 class ChainKeeperTest extends ScriptedChain {
@@ -187,7 +187,8 @@ class ChainKeeperTest extends ScriptedChain {
         return Stream.of(
                 SiteRecord.newBuilder().setSite(ModelSite.ID + 1),
                 SiteRecord.newBuilder().setBudget(Budgets.of(1)),
-                SiteRecord.newBuilder().setBudget(Budgets.of(100_000).toBuilder().setRevision(1_000)),
+                SiteRecord.newBuilder()
+                        .setBudget(Budgets.of(100_000).toBuilder().setRevision(1_000)),
                 SiteRecord.newBuilder().setOwner(Owner.newBuilder().setEpoch(9)));
     }
 
@@ -263,7 +264,8 @@ class ChainKeeperTest extends ScriptedChain {
         SiteSnapshot before = shard.end().snapshot();
         ChainStep.Builder step = Steps.parse(encoded(Steps.of(record.build()))).toBuilder();
         step.getCountsBuilder().clearLoadKbps(); // so that it passes for being within any budget
-        assertThat(store(report().addSteps(step.build().toByteString()).build()).getStoredVersion()).isEqualTo(record.getVersion());
+        assertThat(store(report().addSteps(step.build().toByteString()).build()).getStoredVersion())
+                .isEqualTo(record.getVersion());
         assertThat(shard.end().snapshot()).isEqualTo(before);
         store(report().setDeliveredVersion(record.getVersion()).build());
         Rebuild rebuilt = new Rebuild(shard.keeper.stored());

@@ -93,7 +93,9 @@ final class ModelShard {
         assertThat(List.of(keeper.delivered(), keeper.end())).containsExactly(rebuilt.baseFacts(), rebuilt.endFacts());
         if (keeper.delivered().version() % 5 == 0) {
             StoredChain folded = keeper.beginFold();
-            keeper.endFold(folded.getDeliveredCount(), new Rebuild(folded).delivered().snapshot().toByteString());
+            keeper.endFold(
+                    folded.getDeliveredCount(),
+                    new Rebuild(folded).delivered().snapshot().toByteString());
         }
         assertThat(Steps.parsed(append.getStepsList())).allMatch(ChainStep::hasCounts);
         if (receipt.getBroken() != BrokenRule.NO_RULE_BROKEN) {

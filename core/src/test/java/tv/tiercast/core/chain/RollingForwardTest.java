@@ -1,6 +1,5 @@
 package tv.tiercast.core.chain;
 
-import tv.tiercast.protocol.chain.ChainStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -8,6 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.chain.ModelViewer.Request;
+import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.ledger.Priority;
 
@@ -186,7 +186,8 @@ class RollingForwardTest extends ScriptedChain {
         storeAnOpeningAndDie(startAllAgain(disk));
         KeptSite.Builder kept = shard.keeper.toMessage().toBuilder();
         ChainStep opening = Steps.parse(kept.getChain().getTail(0));
-        kept.getChainBuilder().setTail(0, opening.toBuilder().clearSource().build().toByteString());
+        kept.getChainBuilder()
+                .setTail(0, opening.toBuilder().clearSource().build().toByteString());
         shard.keeper = new ChainKeeper(kept.build());
 
         await(startAllAgain(disk)::owns);

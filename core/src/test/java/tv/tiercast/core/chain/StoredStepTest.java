@@ -1,21 +1,22 @@
 package tv.tiercast.core.chain;
 
-import java.util.ArrayList;
-import tv.tiercast.protocol.chain.BrokenRule;
-import tv.tiercast.core.ledger.Budgets;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.chain.StepCounts;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Holds;
-import java.util.List;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
-import java.util.SplittableRandom;
-import tv.tiercast.protocol.chain.StepCounts;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** A replica judges a step by a few fields, and a rebuild parses all of it. No bytes may make the two differ. */
 class StoredStepTest {

@@ -1,6 +1,5 @@
 package tv.tiercast.agent;
 
-import tv.tiercast.core.chain.Steps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.SITE;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.Priority;
@@ -37,7 +37,9 @@ class RequestStormTest extends SiteThatPlans {
         assertThat(controllers.proposed()).hasSizeGreaterThan(crowd.size());
         Set<ChainStep> seen = new HashSet<>();
         assertThat(controllers.appends)
-                .map(append -> Steps.parsed(append.getStepsList()).stream().filter(seen::add).count())
+                .map(append -> Steps.parsed(append.getStepsList()).stream()
+                        .filter(seen::add)
+                        .count())
                 .allMatch(fresh -> fresh <= 64);
     }
 

@@ -1,10 +1,10 @@
 package tv.tiercast.agent;
 
-import tv.tiercast.core.chain.Steps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
 import org.junit.jupiter.api.Test;
+import tv.tiercast.core.chain.Steps;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ticket.Ticket;
 

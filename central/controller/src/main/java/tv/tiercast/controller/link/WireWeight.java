@@ -1,8 +1,5 @@
 package tv.tiercast.controller.link;
 
-import tv.tiercast.protocol.chain.ChainStep;
-import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.chain.SiteAppend;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -10,6 +7,9 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.chain.SiteAppend;
 
 /** What an encoded message would cost to parse. Its length does not tell, since two bytes can make an object of a hundred. */
 final class WireWeight {
@@ -21,7 +21,8 @@ final class WireWeight {
     /** The steps of a shorter message cannot cost much more than the message itself is charged. */
     private static final int SHORT_BYTES = 512;
 
-    private static final FieldDescriptor STEPS = SiteAppend.getDescriptor().findFieldByNumber(SiteAppend.STEPS_FIELD_NUMBER);
+    private static final FieldDescriptor STEPS =
+            SiteAppend.getDescriptor().findFieldByNumber(SiteAppend.STEPS_FIELD_NUMBER);
 
     private final CodedInputStream input;
     private final boolean weighsSteps;

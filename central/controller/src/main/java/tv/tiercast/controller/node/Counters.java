@@ -1,6 +1,5 @@
 package tv.tiercast.controller.node;
 
-import tv.tiercast.core.chain.StoredStep;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -9,8 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import tv.tiercast.controller.operator.FleetFigures;
-import tv.tiercast.protocol.chain.ChainStep;
-import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.protocol.site.FallbackObstacle;
 
 /** One controller's counts. Any thread may use them. */

@@ -1,11 +1,10 @@
 package tv.tiercast.controller.operator;
 
-import tv.tiercast.core.chain.StoredStep;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.protocol.chain.EndedCut;
 import tv.tiercast.protocol.ledger.Refusal;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /**

@@ -1,7 +1,5 @@
 package tv.tiercast.controller.operator;
 
-import tv.tiercast.controller.operator.SavedStories;
-import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;

@@ -252,7 +252,8 @@ public final class Queries implements QueryHandler {
         site.steersVideo().ifPresent(state::setSteersVideo);
         state.setWithoutTier(shortage.withoutTier())
                 .setRefused(facts.refusedAt(site.wallMs()))
-                .setDark(site.dark()).setFlawFoundWallMs(site.flawFoundWallMs());
+                .setDark(site.dark())
+                .setFlawFoundWallMs(site.flawFoundWallMs());
         if (facts.budget().hasLinkShare()) {
             state.setLinkShare(facts.budget().getLinkShare());
         }

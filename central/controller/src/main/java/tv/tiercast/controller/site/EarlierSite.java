@@ -1,32 +1,32 @@
 package tv.tiercast.controller.site;
 
-import java.util.function.BiConsumer;
-import tv.tiercast.protocol.ledger.Budget;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import tv.tiercast.core.chain.ChainKeeper;
 import com.google.protobuf.CodedOutputStream;
-import tv.tiercast.controller.story.FoldedStories;
-import java.util.function.Function;
 import java.io.IOException;
-import tv.tiercast.core.ledger.Ledger;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.google.common.primitives.Longs;
-import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.chain.Rebuild;
-import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.controller.operator.SavedStories;
-import tv.tiercast.protocol.chain.SiteAppend;
+import tv.tiercast.controller.story.FoldedStories;
+import tv.tiercast.controller.story.StoryReplay;
+import tv.tiercast.controller.story.ViewerHistory;
 import tv.tiercast.controller.wire.SiteImage;
+import tv.tiercast.controller.wire.SiteStep;
+import tv.tiercast.core.chain.ChainKeeper;
+import tv.tiercast.core.chain.Rebuild;
+import tv.tiercast.core.chain.UncountedChain;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RejectedRecordException;
+import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
-import tv.tiercast.controller.wire.SiteStep;
-import tv.tiercast.controller.story.StoryReplay;
-import java.io.UncheckedIOException;
-import tv.tiercast.core.chain.UncountedChain;
-import tv.tiercast.controller.story.ViewerHistory;
 
 /**
  * The one converter of what earlier releases have stored of a site. It turns their images into today's, and replays their
@@ -55,9 +55,10 @@ final class EarlierSite {
             stories.setPlacings(packed(image.getPlacingsList()));
         }
         return image.toBuilder()
-                .setKept(image.hasKept()
-                        ? UncountedChain.converted(image.getKept())
-                        : new ChainKeeper(Ledger.fromSnapshot(base)).toMessage())
+                .setKept(
+                        image.hasKept()
+                                ? UncountedChain.converted(image.getKept())
+                                : new ChainKeeper(Ledger.fromSnapshot(base)).toMessage())
                 .setStories(stories)
                 .addAllKnown(Longs.asList(FoldedStories.of(stories.build()).viewersWith(base)))
                 .build();
@@ -69,7 +70,12 @@ final class EarlierSite {
      * @param onBudget hears of the former budget and the new one, if the step has set one
      * @return false if it is rejected
      */
-    boolean apply(SiteStep step, SiteRecord record, ChainKeeper keeper, FoldedStories stories, BiConsumer<Budget, Budget> onBudget) {
+    boolean apply(
+            SiteStep step,
+            SiteRecord record,
+            ChainKeeper keeper,
+            FoldedStories stories,
+            BiConsumer<Budget, Budget> onBudget) {
         if (ledger == null) {
             StoryReplay replay = new StoryReplay(stories);
             ledger = new Rebuild(keeper.stored(), replay).delivered();

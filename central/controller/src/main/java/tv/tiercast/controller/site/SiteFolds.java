@@ -1,15 +1,15 @@
 package tv.tiercast.controller.site;
 
-import java.util.concurrent.Executor;
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
-import tv.tiercast.core.chain.ChainKeeper;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.story.FoldedStories;
 import tv.tiercast.controller.story.KnownViewers;
-import com.google.common.primitives.Longs;
-import org.jspecify.annotations.Nullable;
-import tv.tiercast.controller.wire.SiteImage;
-import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.controller.wire.LogFlaw;
+import tv.tiercast.controller.wire.SiteImage;
+import tv.tiercast.core.chain.ChainKeeper;
+import tv.tiercast.core.chain.StoredStep;
 
 /**
  * Keeps one site's bytes short, and holds what only a {@link Fold} brings up to date: its stories, and whether its log is sound.

@@ -1,9 +1,5 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.controller.operator.SavedStories;
-import tv.tiercast.controller.wire.ShardEntry;
-import tv.tiercast.core.chain.StoredStep;
-import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +10,7 @@ import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.operator.LastOpener;
 import tv.tiercast.controller.operator.LoadSample;
+import tv.tiercast.controller.operator.SavedStories;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.StandingFallback;
@@ -23,8 +20,10 @@ import tv.tiercast.controller.story.LoadSeries;
 import tv.tiercast.controller.story.SiteReports;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.controller.wire.ShardEntry;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.SiteFacts;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.chain.BrokenRule;
@@ -36,7 +35,6 @@ import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Owner;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ports.PortsWrite;
 import tv.tiercast.protocol.ports.SitePorts;
 import tv.tiercast.protocol.site.FallbackNotice;
@@ -420,8 +418,8 @@ public final class StoredSite implements SiteView {
         boolean afterLoss = log.followsLoss();
         SiteReceipt receipt;
         try {
-            receipt =
-                    log.append(append, format, wallMs, (step, lateMs, before) -> onDelivered(step, lateMs, afterLoss, wallMs));
+            receipt = log.append(
+                    append, format, wallMs, (step, lateMs, before) -> onDelivered(step, lateMs, afterLoss, wallMs));
         } catch (RuntimeException e) {
             // Stopping would stop every replica, and again at each start. The owner opens its site again.
             LOG.error("An append of site {} has failed, as it does on every replica", id(), e);

@@ -1,21 +1,19 @@
 package tv.tiercast.controller.site;
 
-import java.util.ArrayList;
-import tv.tiercast.core.chain.BrokenRuleException;
-import java.util.List;
 import com.google.common.collect.Lists;
-import tv.tiercast.core.chain.StoredStep;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnknownFieldSet;
+import java.util.ArrayList;
+import java.util.List;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.operator.LastOpener;
 import tv.tiercast.controller.wire.SiteWrite;
+import tv.tiercast.core.chain.BrokenRuleException;
 import tv.tiercast.core.chain.StepLimits;
-import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.ledger.Epochs;
 import tv.tiercast.protocol.chain.BrokenRule;
-import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;

@@ -1,19 +1,17 @@
 package tv.tiercast.controller.site;
 
-import java.util.List;
-import tv.tiercast.core.chain.StoredStep;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.wire.SiteNews;
 import tv.tiercast.controller.wire.SiteWrite;
-import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.ports.PortsWrite;
 import tv.tiercast.runtime.Allowance;
@@ -141,7 +139,9 @@ public final class WriteQueue {
         }
         Haste haste = opens
                 ? hasteOf(steps.get(0))
-                : changesBudget || !log.keeper().isInForce(append.getSavedRevision()) ? Haste.AT_ONCE : Haste.ON_THE_BEAT;
+                : changesBudget || !log.keeper().isInForce(append.getSavedRevision())
+                        ? Haste.AT_ONCE
+                        : Haste.ON_THE_BEAT;
         if (!add(SiteWrite.newBuilder().setAppend(append), haste, rows)) {
             openings.refund(opens ? SIXTIETHS : 0);
         } else if (!steps.isEmpty()) {

@@ -1,13 +1,9 @@
 package tv.tiercast.controller.story;
 
-import java.util.function.LongPredicate;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import tv.tiercast.controller.operator.SavedStories;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
@@ -36,7 +32,12 @@ public final class FoldedStories {
     public static FoldedStories of(SavedStories saved) {
         RowRing rows = new RowRing();
         for (int at = 0; at + RowRing.WIDTH <= saved.getRowsCount(); at += RowRing.WIDTH) {
-            rows.add(Integer.MAX_VALUE, saved.getRows(at), saved.getRows(at + 1), saved.getRows(at + 2), saved.getRows(at + 3));
+            rows.add(
+                    Integer.MAX_VALUE,
+                    saved.getRows(at),
+                    saved.getRows(at + 1),
+                    saved.getRows(at + 2),
+                    saved.getRows(at + 3));
         }
         return new FoldedStories(rows, saved.getPlacings());
     }

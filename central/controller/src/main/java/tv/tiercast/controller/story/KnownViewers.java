@@ -1,12 +1,9 @@
 package tv.tiercast.controller.story;
 
-import tv.tiercast.core.chain.StoredStep;
-import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.LongConsumer;
-import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.core.chain.StoredStep;
 
 /** The viewers that a site's snapshot, stories or delivered steps name, so that a search rebuilds only the sites that have one. */
 public final class KnownViewers {

@@ -1,11 +1,10 @@
 package tv.tiercast.controller.story;
 
-import tv.tiercast.protocol.chain.ChainStep;
-import tv.tiercast.controller.operator.SavedStories;
 import tv.tiercast.core.chain.HiddenCuts;
 import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LedgerDifference;
+import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.KeptStep;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;

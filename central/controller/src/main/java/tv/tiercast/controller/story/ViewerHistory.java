@@ -1,15 +1,13 @@
 package tv.tiercast.controller.story;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import com.google.common.collect.Iterables;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import tv.tiercast.controller.operator.SavedStories;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Change;
@@ -165,7 +163,8 @@ public final class ViewerHistory {
 
     /** Nothing may be added afterwards. */
     FoldedStories foldedAt(SiteSnapshot ledger) {
-        // A placing is saved as its difference from the ledger, and from the placing before it, so that its numbers are small.
+        // A placing is saved as its difference from the ledger, and from the placing before it, so that its numbers are
+        // small.
         byte[] saved = new byte[MOST_PLACING_BYTES * ledger.getViewerCount()];
         CodedOutputStream output = CodedOutputStream.newInstance(saved);
         long wallMs = 0;

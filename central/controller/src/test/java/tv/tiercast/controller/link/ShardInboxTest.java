@@ -1,8 +1,8 @@
 package tv.tiercast.controller.link;
 
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.Counters;
-import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteSummary;

@@ -1,9 +1,5 @@
 package tv.tiercast.controller.link;
 
-import tv.tiercast.protocol.chain.ChainStep;
-import tv.tiercast.protocol.ledger.Change;
-import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.core.chain.Steps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +10,10 @@ import java.util.Collections;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.core.chain.Steps;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.LinkStates;
@@ -57,7 +57,9 @@ class WireWeightTest {
     void aDamagedFrameIsRefusedOrReadsAsTheParserHasIt() throws IOException {
         AgentFrame.Builder sound =
                 AgentFrame.newBuilder().setNowMs(5).setProtocol(1).addRevocations("gone");
-        ChainStep step = Steps.of(SiteRecord.newBuilder().addChanges(Change.newBuilder().setDevice("tv")).build());
+        ChainStep step = Steps.of(SiteRecord.newBuilder()
+                .addChanges(Change.newBuilder().setDevice("tv"))
+                .build());
         sound.addMessagesBuilder().setSite(3).getAppendBuilder().addSteps(step.toByteString());
         sound.addMessagesBuilder()
                 .getSummaryBuilder()

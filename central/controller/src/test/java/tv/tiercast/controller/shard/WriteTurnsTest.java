@@ -158,7 +158,8 @@ class WriteTurnsTest {
                 .addAllSteps(Stream.of(steps)
                         .map(step -> SiteFacts.of(
                                         step.hasOpening() ? Ledger.fromSnapshot(step.getOpening()) : new Ledger(site))
-                                .countedIn(step).toByteString())
+                                .countedIn(step)
+                                .toByteString())
                         .toList())
                 .setDeliveredVersion(FIRST_VERSION);
         lone.shard.onPeerMessage(

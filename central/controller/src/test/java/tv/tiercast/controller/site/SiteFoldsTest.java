@@ -1,24 +1,25 @@
 package tv.tiercast.controller.site;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.chain.ChainKeeper;
-import tv.tiercast.protocol.chain.ChainStep;
-import tv.tiercast.protocol.ledger.Change;
-import tv.tiercast.core.ledger.Ledger;
 import java.util.List;
-import tv.tiercast.protocol.ledger.Owner;
-import tv.tiercast.protocol.ledger.Priority;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.controller.wire.SiteImage;
+import tv.tiercast.core.chain.ChainKeeper;
+import tv.tiercast.core.chain.SiteFacts;
+import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
-import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.protocol.chain.SiteGrant;
-import tv.tiercast.controller.wire.SiteImage;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
-import tv.tiercast.core.chain.Steps;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SiteFoldsTest {
     private final List<Runnable> stuck = new ArrayList<>();
@@ -27,7 +28,11 @@ class SiteFoldsTest {
     private final Ledger ledger;
 
     SiteFoldsTest() {
-        SiteGrant grant = keeper.claim(SiteClaim.newBuilder().setOwner(Owner.newBuilder().setClockId(1)).build(), 0);
+        SiteGrant grant = keeper.claim(
+                SiteClaim.newBuilder()
+                        .setOwner(Owner.newBuilder().setClockId(1))
+                        .build(),
+                0);
         SiteSnapshot opening = SiteSnapshot.newBuilder()
                 .setVersion(grant.getFirstVersion())
                 .setOwner(grant.getOwner())

@@ -157,7 +157,8 @@ class SiteLogTest {
     }
 
     private List<ViewerEvent> story(long viewer) {
-        StoryReplay replay = new StoryReplay(FoldedStories.of(log.folds().stories().about(viewer)));
+        StoryReplay replay =
+                new StoryReplay(FoldedStories.of(log.folds().stories().about(viewer)));
         assertThat(new Rebuild(log.keeper().stored(), replay).flaw()).isNull();
         return replay.history().story(viewer);
     }

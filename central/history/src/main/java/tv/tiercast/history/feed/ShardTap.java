@@ -1,9 +1,6 @@
 package tv.tiercast.history.feed;
 
 import com.google.protobuf.ByteString;
-import tv.tiercast.history.feed.wire.DeliveredOpening;
-import tv.tiercast.history.feed.wire.DeliveredRecord;
-import tv.tiercast.core.chain.StoredStep;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -12,18 +9,17 @@ import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.core.chain.SiteFacts;
-import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.history.feed.wire.AlarmChange;
+import tv.tiercast.history.feed.wire.DeliveredOpening;
 import tv.tiercast.history.feed.wire.DeliveredStep;
 import tv.tiercast.history.feed.wire.FeedNote;
 import tv.tiercast.history.feed.wire.OwnRefusal;
 import tv.tiercast.history.feed.wire.ShardLook;
-import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.EndedCut;
 import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.ledger.Refusal;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.SiteSet;
 
@@ -65,12 +61,14 @@ public final class ShardTap implements Chronicler {
         int site = record.site();
         ByteString step = record.bytes();
         boolean followed = versions.get(site) == record.parent()
-                && spool.offerLater(step.size(), () -> FeedNote.newBuilder()
-                        .setRecord(DeliveredRecord.newBuilder()
-                                .setSite(site)
-                                .setStep(step)
-                                .setLateWallMs(lateWallMs)
-                                .setLoggedWallMs(loggedWallMs)));
+                && spool.offerLater(
+                        step.size(),
+                        () -> FeedNote.newBuilder()
+                                .setRecord(DeliveredStep.newBuilder()
+                                        .setSite(site)
+                                        .setStep(step)
+                                        .setLateWallMs(lateWallMs)
+                                        .setLoggedWallMs(loggedWallMs)));
         if (!followed || !versions.compareAndSet(site, record.parent(), record.version())) {
             onLost(site);
         }

@@ -1,8 +1,5 @@
 package tv.tiercast.history.follow;
 
-import tv.tiercast.history.feed.wire.DeliveredOpening;
-import tv.tiercast.history.feed.wire.DeliveredRecord;
-import tv.tiercast.core.chain.Steps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
@@ -24,8 +21,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.core.chain.Rebuild;
+import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.history.feed.wire.DeliveredOpening;
 import tv.tiercast.history.feed.wire.DeliveredStep;
 import tv.tiercast.history.feed.wire.FeedNote;
 import tv.tiercast.history.feed.wire.OwnRefusal;
@@ -35,7 +34,6 @@ import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.history.store.HistoryTable;
 import tv.tiercast.history.store.RowWriter;
 import tv.tiercast.history.store.TableFiles;
-import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.StoredChain;
 
 /** Reads a controller's notes, and writes rows. One thread owns it. What it cannot write is lost, and its coverage says so. */
@@ -122,15 +120,22 @@ public final class FleetFollower {
         minutes.values().forEach(ShardMinute::spoil);
     }
 
-    private void onRecord(DeliveredRecord delivered) {
-        follow(delivered.getSite(), follower -> follower.onRecord(
-                Steps.dated(Steps.parse(delivered.getStep()).getRecord(), delivered.getLateWallMs()),
-                delivered.getLoggedWallMs()));
+    private void onRecord(DeliveredStep delivered) {
+        follow(
+                delivered.getSite(),
+                follower -> follower.onRecord(
+                        Steps.dated(Steps.parse(delivered.getStep()).getRecord(), delivered.getLateWallMs()),
+                        delivered.getLoggedWallMs()));
     }
 
     private void onOpening(DeliveredOpening delivered) {
-        follow(delivered.getOpening().getSite(), follower -> follower.onOpening(
-                delivered.getOpening(), delivered.getEndedCut(), delivered.getAfterLoss(), delivered.getLoggedWallMs()));
+        follow(
+                delivered.getOpening().getSite(),
+                follower -> follower.onOpening(
+                        delivered.getOpening(),
+                        delivered.getEndedCut(),
+                        delivered.getAfterLoss(),
+                        delivered.getLoggedWallMs()));
     }
 
     private void onCopy(StoredChain copy) {

@@ -1,13 +1,12 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.core.chain.StoredStep;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.ShardRoute;
-import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.FromSite;
 
@@ -100,7 +99,10 @@ final class ChainCourier {
         if (way == null) {
             return;
         }
-        if (!repeat && (!timing || message.getAppend().getStepsList().stream().anyMatch(step -> new StoredStep(step).isOpening()))) {
+        if (!repeat
+                && (!timing
+                        || message.getAppend().getStepsList().stream()
+                                .anyMatch(step -> new StoredStep(step).isOpening()))) {
             copiedMs.put(way.link(), nowMs);
         }
         timedMs = timing ? timedMs : nowMs;

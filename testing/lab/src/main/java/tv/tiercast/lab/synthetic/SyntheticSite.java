@@ -1,12 +1,11 @@
 package tv.tiercast.lab.synthetic;
 
-import tv.tiercast.core.chain.StoredStep;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.SiteSteward;
-import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;

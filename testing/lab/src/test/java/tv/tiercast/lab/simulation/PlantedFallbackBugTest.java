@@ -1,6 +1,5 @@
 package tv.tiercast.lab.simulation;
 
-import tv.tiercast.core.chain.Steps;
 import static tv.tiercast.lab.simulation.PlantedBug.assertCaught;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.replay.Promise;
+import tv.tiercast.core.chain.Steps;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.Installed;

@@ -72,7 +72,10 @@ class WatchedChainTest {
         chain.onGrant(grant(3, 14)
                 .setEndEpoch(1)
                 .setChain(StoredChain.newBuilder()
-                        .setSnapshot(SiteSnapshot.newBuilder().setVersion(1_024).build().toByteString()))
+                        .setSnapshot(SiteSnapshot.newBuilder()
+                                .setVersion(1_024)
+                                .build()
+                                .toByteString()))
                 .build());
         chain.onDeclared(
                 DeclaredBudget.newBuilder().setRevision(1).addRefused(7).build());
