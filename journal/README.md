@@ -81,7 +81,7 @@ Read these first. They shaped the product most.
 ## Controllers and replication
 
 - [counts-beside-each-step](counts-beside-each-step.md): The owner counts its site beside each step, so that a controller can describe it without a ledger.
-- [unlanded/blind-store](unlanded/blind-store.md): A patch in which replicas keep only bytes and fold them by themselves; what it gains, and what is left.
+- [blind-store](blind-store.md): Replicas keep a site as bytes, and fold them by themselves.
 - [record-pipeline](record-pipeline.md): How a controller batches and orders its planning.
 - [sharing-a-commit](sharing-a-commit.md): A leader's shards share a thread until it is crowded, and where a controller's CPU goes.
 - [log-layout](log-layout.md): All shards share one log, so one sync serves them all.

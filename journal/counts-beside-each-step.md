@@ -22,11 +22,11 @@ It does not refuse the step. A ledger that was loaded from a snapshot can differ
 
 ## What it costs
 
-One replica applied channel changes at 3,000 sites of 667 viewers, without links, Raft or disk (`unlanded/FoldCost.java`). There were three runs of each, side by side.
+One replica applied channel changes at 3,000 sites of 667 viewers, without links, Raft or disk (`FoldCost.java`). There were three runs of each, side by side.
 
 | | µs for a change | Garbage, bytes | Live heap, MB |
 |---|---|---|---|
 | 0.7.0 | 6.2, 6.5, 6.8 | 2,280 | 852 to 864 |
 | With counts and their check | 6.3, 7.3, 7.3 | 2,656 | 860 to 868 |
 
-So this stage alone makes applying a record some 7% slower, and gains nothing until the ledgers go. [The blind store](unlanded/blind-store.md) takes that step. Queries for one site or viewer, the stories, and the counts of refused and dark viewers still read a ledger.
+So this stage alone makes applying a record some 7% slower, and gains nothing until the ledgers go. [The blind store](blind-store.md) takes that step. Queries for one site or viewer, the stories, and the counts of refused and dark viewers still read a ledger.

@@ -19,7 +19,7 @@ A model's trial under awkward traffic also found that 30 look-ups a second of vi
 | Which priority? | `SCHED_IDLE`; niceness 19; 10 | 10. Only that was tried. The others would starve the history of a full machine, which is when it is wanted. |
 | Is work still put off? | | No. The priority replaces that. Merging and copying still wait for busy shards, since they use the disk and the links. |
 
-The stories of `why` and the search for a viewer did not move. [The blind store](unlanded/blind-store.md) has a way to keep them without ledgers and without this process, and says why that is better.
+The stories of `why` and the search for a viewer did not move. [The blind store](blind-store.md) has a way to keep them without ledgers and without this process, and says why that is better.
 
 Look-ups now have 24 places of their own, and at most 8 of them search the history. The rest are answered from the sites, and say that the history was too busy.
 

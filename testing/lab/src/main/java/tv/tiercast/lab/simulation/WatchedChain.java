@@ -79,6 +79,10 @@ final class WatchedChain {
                         || (grant.hasChain() && endOf(grant.getChain()) < earlier.getValue()))) {
             problems.accept("lost write: the grant of epoch " + epoch + " lacks version " + earlier.getValue());
         }
+        String flaw = grant.hasChain() ? new Rebuild(grant.getChain()).flaw() : null;
+        if (flaw != null) {
+            problems.accept("lost write: the grant of epoch " + epoch + " cannot be rebuilt: " + flaw);
+        }
         grantByOwner.put(grant.getAsker(), grant);
         // A repeat that comes after the owner has begun to write is not what it opens the site from.
         if (!proposed.containsKey(grant.getFirstVersion())) {

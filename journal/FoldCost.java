@@ -7,12 +7,11 @@ import java.util.SplittableRandom;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.*;
 import tv.tiercast.protocol.ledger.*;
-import java.lang.reflect.Method;
 import java.util.concurrent.Executor;
 
 /**
- * What one replica spends on a channel change at 3,000 sites of 667 viewers, without links, Raft, disk or history. It runs
- * against a build with ledgers or with folds. Against 0.7.0, delete the lines that are marked COUNTS.
+ * What one replica spends on a channel change at 3,000 sites of 667 viewers, without links, Raft, disk or history. See
+ * blind-store.md.
  */
 public final class FoldCost {
     static final int SITES = 3_000, VIEWERS = 667, BATCH = 100_000, ROUNDS = 24, WARM = 10;
@@ -23,7 +22,6 @@ public final class FoldCost {
     static final Ledger[] owners = new Ledger[SITES];
 
     public static void main(String[] args) throws Exception {
-        Method fold = Arrays.stream(SiteLog.class.getDeclaredMethods()).filter(m -> m.getName().equals("fold")).findAny().orElse(null);
         Executor here = Runnable::run;
         for (int site = 0; site < SITES; site++) open(site);
         long loopNs = 0, foldNs = 0, loopBytes = 0, foldBytes = 0;
@@ -43,8 +41,8 @@ public final class FoldCost {
             long ns = THREAD.getCurrentThreadCpuTime(), bytes = THREAD.getCurrentThreadAllocatedBytes();
             loopNs += ns;
             loopBytes += bytes;
-            for (int site = 0; fold != null && site < SITES; site++) {
-                if (fold.invoke(logs[site], here) != null) throw new IllegalStateException("a flaw");
+            for (int site = 0; site < SITES; site++) {
+                if (logs[site].folds().tick(here, round * 9_000L, 1) != null) throw new IllegalStateException("a flaw");
             }
             foldNs += THREAD.getCurrentThreadCpuTime() - ns;
             foldBytes += THREAD.getCurrentThreadAllocatedBytes() - bytes;
@@ -62,9 +60,8 @@ public final class FoldCost {
         System.out.printf("; images of %d MB saved in %d ms, loaded in %d ms%n", size >> 20, (saved - ns) / 1_000_000, (THREAD.getCurrentThreadCpuTime() - saved) / 1_000_000);
     }
 
-    static ChainStep counted(int site, ChainStep.Builder step) {
-        if (site >= 0) return tv.tiercast.core.chain.Counting.counted(owners[site], step.build()); // COUNTS
-        return step.build();
+    static com.google.protobuf.ByteString counted(int site, ChainStep.Builder step) {
+        return tv.tiercast.core.chain.SiteFacts.of(owners[site]).countedIn(step.build()).toByteString();
     }
 
     static void open(int site) {
@@ -105,7 +102,7 @@ public final class FoldCost {
 
     static void apply(int site, byte[] bytes) {
         try {
-            SiteReceipt receipt = logs[site].append(SiteAppend.parseFrom(bytes), 1L << 41, (step, rows, ledger) -> {});
+            SiteReceipt receipt = logs[site].append(SiteAppend.parseFrom(bytes), tv.tiercast.controller.format.Formats.ENTRY, 1L << 41, (step, rows, ledger) -> {});
             if (receipt.getBroken() != BrokenRule.NO_RULE_BROKEN) throw new IllegalStateException(receipt.toString());
         } catch (java.io.IOException e) {
             throw new IllegalStateException(e);
