@@ -362,7 +362,7 @@ class KeptHistoryTest {
         Ledger ledger = new Ledger(0);
         OneSiteShard shard = new OneSiteShard(Lineup.builtIn(), ledger, true, false, null);
         SiteRecord.Builder idle = SiteRecord.newBuilder();
-        IntStream.range(0, 300_000)
+        IntStream.range(1 << 30, (1 << 30) + 200_000)
                 .forEach(viewer -> idle.addChangesBuilder().setViewer(viewer).setGone(true));
         for (int second = -2; second < 90; second++) {
             if (second > 60) {

@@ -11,10 +11,12 @@ final class StoredTail {
 
     private final List<Link> links = new ArrayList<>(2);
     private SiteFacts delivered;
+    private SiteFacts end;
     private int bytes;
 
     StoredTail(SiteFacts delivered) {
         this.delivered = delivered;
+        this.end = delivered;
     }
 
     SiteFacts delivered() {
@@ -22,7 +24,7 @@ final class StoredTail {
     }
 
     SiteFacts end() {
-        return links.isEmpty() ? delivered : links.get(links.size() - 1).facts;
+        return end;
     }
 
     List<StoredStep> steps() {
@@ -63,6 +65,7 @@ final class StoredTail {
             bytes = bytesOfFirst(kept);
         }
         links.add(new Link(step, facts));
+        end = facts;
         bytes += step.uncountedBytes();
     }
 

@@ -43,7 +43,7 @@ final class SiteReplan {
         SiteCopy copy = recovers ? SiteCalls.withLikelyLinks(today, delivered) : today;
         Ledger ledger = delivered;
         if (recovers) {
-            ledger = WhatIfPlanner.of(copy, present, site.getRegion(), wallMs, otherwiseKbps, true);
+            ledger = WhatIfPlanner.of(ledger, copy, present, site.getRegion(), wallMs, otherwiseKbps, true);
             copy = copy.toBuilder().setLedger(ledger.snapshot()).build();
         }
         long budgetKbps = nextBudget.kbps(site.getSite(), copy.getDueBudget());
@@ -51,9 +51,11 @@ final class SiteReplan {
         SiteCopy likely = SiteCalls.withLikelyLinks(copy, ledger);
         // A cut is planned at once with what is fresh. A rise waits until the viewers are measured again.
         SiteCopy planned = rise ? likely : copy;
-        Ledger without = WhatIfPlanner.of(planned, present, site.getRegion(), wallMs, ledger.budgetKbps(), rise);
+        Ledger without = WhatIfPlanner.of(ledger, planned, present, site.getRegion(), wallMs, ledger.budgetKbps(), rise);
+        SiteCopy changed = nextBudget.keepsHoldover() ? planned : withoutHoldover(planned);
         Ledger after = WhatIfPlanner.of(
-                nextBudget.keepsHoldover() ? planned : withoutHoldover(planned),
+                nextBudget.keepsHoldover() ? ledger : Ledger.fromSnapshot(changed.getLedger()),
+                changed,
                 next,
                 nextBudget.region(site),
                 nextBudget.wallMs(wallMs),

@@ -24,9 +24,10 @@ final class WhatIfPlanner {
     /**
      * The ledger once the site has a budget and a lineup.
      *
+     * @param start the copy's ledger, which is left as it is
      * @param patient lets time pass until the planner has nothing left to wait for, as moves up are held back
      */
-    static Ledger of(SiteCopy copy, Lineup lineup, String region, long wallMs, long budgetKbps, boolean patient) {
+    static Ledger of(Ledger start, SiteCopy copy, Lineup lineup, String region, long wallMs, long budgetKbps, boolean patient) {
         Budget present = copy.getLedger().getBudget();
         Budget favoured = FavouredChannels.of(lineup.config(), region, wallMs)
                 .applyTo(
@@ -39,7 +40,7 @@ final class WhatIfPlanner {
                                         .build());
         Budget budget = TierFacts.applyTo(favoured, null, lineup, wallMs);
         SiteSnapshot snapshot = copy.getLedger();
-        Ledger ledger = Ledger.fromSnapshot(snapshot);
+        Ledger ledger = new Ledger(start);
         Measurements measurements = new Measurements();
         measurements.accept(
                 ledger.owner().getClockId(),

@@ -54,6 +54,11 @@ final class ShardLeader {
     /** Queues the site if it has something for the log. {@link #schedule} must follow. */
     void consider(StoredSite site) {
         site.queueRevisions(wallMs);
+        lineUp(site);
+    }
+
+    /** The same for what it has queued by itself. */
+    void lineUp(StoredSite site) {
         turns.lineUp(site);
     }
 

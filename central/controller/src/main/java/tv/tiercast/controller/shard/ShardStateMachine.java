@@ -122,16 +122,17 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         for (SiteStep step : entry.getStepsList()) {
             sites.findOrCreate(step.getSite()).log().inherit(index, step);
         }
-        for (SiteWrite write : entry.getWritesList()) {
-            sites.findOrCreate(write.getSite()).apply(index, write, entry);
-        }
+        List<StoredSite> changed = new ArrayList<>();
         for (SiteWrite write : entry.getWritesList()) {
             StoredSite site = sites.findOrCreate(write.getSite());
-            site.afterEntry();
+            if (site.apply(index, write, entry)) {
+                changed.add(site);
+            }
             if (proposer != null) {
                 site.writes().onApplied(write);
             }
         }
+        changed.forEach(StoredSite::afterEntry);
         if (proposer != null) {
             proposer.onApplied();
         }
@@ -181,7 +182,6 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         }
 
         if (leadership == null && replica.ready()) {
-            sites.known().forEach(site -> site.writes().clear());
             leadership = new ShardLeader(replica, node, post, inbox);
             post.setLeading(true);
             node.counters().count(Counter.LEADERSHIPS_GAINED);
@@ -247,7 +247,11 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         StoredSite site = sites.find(message.getSite());
         if (site != null) {
             site.onMessage(origin, message);
-            consider(site);
+            if (leadership != null && message.getAppend().getStepsCount() > 0) {
+                leadership.lineUp(site); // steps make no revision due
+            } else {
+                consider(site);
+            }
         }
         return site != null;
     }
@@ -327,6 +331,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             leadership.end();
             leadership = null;
             post.setLeading(false);
+            sites.known().forEach(site -> site.writes().clear());
         }
     }
 }

@@ -36,7 +36,7 @@ final class LostDeclarations {
 
     /** Returns whether the table has any. */
     boolean findIn(TableTerms table) {
-        List<Declaration> lacking = lackingOf(table, trustsRetiredKeys());
+        List<Declaration> lacking = table.getDeclarationsCount() == 0 ? List.of() : lackingOf(table, trustsRetiredKeys());
         if (!lacking.isEmpty()) {
             found = lacking;
             foundAtRevision = log.declared().revision();
@@ -46,7 +46,7 @@ final class LostDeclarations {
 
     /** Whether it has any that only a retired key has sealed, and no operator trusts that. */
     boolean needsTrust(TableTerms table) {
-        return !trustsRetiredKeys() && !lackingOf(table, false).containsAll(lackingOf(table, true));
+        return table.getDeclarationsCount() > 0 && !trustsRetiredKeys() && !lackingOf(table, false).containsAll(lackingOf(table, true));
     }
 
     private boolean trustsRetiredKeys() {
@@ -54,7 +54,7 @@ final class LostDeclarations {
     }
 
     private List<Declaration> lackingOf(TableTerms table, boolean trustingRetired) {
-        if (table.getDeclarationsCount() == 0 || table.getDeclarationsCount() > MAX_SOURCES) {
+        if (table.getDeclarationsCount() > MAX_SOURCES) {
             return List.of();
         }
         Budget sites = Budgets.withUplink(

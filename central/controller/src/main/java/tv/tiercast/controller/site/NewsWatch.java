@@ -48,7 +48,7 @@ final class NewsWatch {
         List<String> noted = log.noted().getAlarmsList();
         List<String> alarms = host.nowMs() < lookAtMs ? noted : alarmsOf(state.get(), noted);
         // A log that is lost may have had the earlier ones.
-        List<LocalRefusal> refusals = reports.refusalsAfter(
+        List<LocalRefusal> refusals = !reports.hasRefusals() ? List.of() : reports.refusalsAfter(
                 log.lastRefusalOf(reports.refusalSeries()),
                 Generations.beganWallMs(host.node().fleet().settings()));
         if (!refusals.isEmpty() || !alarms.equals(noted)) {

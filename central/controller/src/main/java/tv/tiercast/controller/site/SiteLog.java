@@ -33,6 +33,7 @@ public final class SiteLog {
     final DeclarationHistory audit = new DeclarationHistory();
     final NewsLog news = new NewsLog();
 
+    private final int site;
     private ChainKeeper keeper;
     private SiteFolds folds;
 
@@ -51,6 +52,7 @@ public final class SiteLog {
     private SiteOrigin origin = SiteOrigin.getDefaultInstance();
 
     public SiteLog(int site) {
+        this.site = site;
         keeper = new ChainKeeper(new Ledger(site));
         folds = new SiteFolds(keeper, SiteImage.getDefaultInstance());
     }
@@ -58,6 +60,7 @@ public final class SiteLog {
     public SiteLog(SiteImage stored, long wallMs) {
         SiteImage image = EarlierSite.converted(stored);
         keeper = new ChainKeeper(image.getKept());
+        site = keeper.delivered().site();
         folds = new SiteFolds(keeper, image);
         restoredIndex = image.getLogIndex();
         logIndex = restoredIndex;
@@ -215,7 +218,7 @@ public final class SiteLog {
     }
 
     int site() {
-        return keeper.delivered().site();
+        return site;
     }
 
     /** Whether the site has yet to be opened since a restore or a recovery, so that the base may be far behind it. */

@@ -105,23 +105,29 @@ public final class StoredSite implements SiteView {
         return owner.isRelayed() || writes.movesMany();
     }
 
-    /** It throws nothing, whatever the site has put in the write. */
-    public void apply(long index, SiteWrite write, ShardEntry entry) {
+    /**
+     * It throws nothing, whatever the site has put in the write. Returns false if that has only added plain records, so that
+     * nobody but their owner has anything to hear.
+     */
+    public boolean apply(long index, SiteWrite write, ShardEntry entry) {
         if (!log.enter(index)) {
-            return;
+            return true;
         }
         long wallMs = entry.getWallMs();
         switch (write.getCallCase()) {
-            case APPEND -> applyAppend(write.getAppend(), entry.getFormat(), wallMs);
+            case APPEND -> {
+                return applyAppend(write.getAppend(), entry.getFormat(), wallMs);
+            }
             case CLAIM -> applyClaim(write, wallMs);
             case NEWS ->
                 log.news.apply(id(), write.getNews(), wallMs, host.node().chronicler());
             case PORTS -> log.store(write.getPorts());
             default -> log.revise(write, wallMs);
         }
+        return true;
     }
 
-    /** Follows each entry that has a write for this site. */
+    /** Follows an entry for which {@link #apply} has returned true. */
     public void afterEntry() {
         agents.push();
         revisions.settle();
@@ -175,9 +181,6 @@ public final class StoredSite implements SiteView {
 
     /** Called several times a second, and when this replica starts to lead. */
     public void tick() {
-        if (!host.isLeading()) {
-            writes.clear();
-        }
         afterEntry();
         survey.tick();
         onFolded(log.folds().tick(host.node().folder(), host.nowMs(), wallMs()));
@@ -413,7 +416,8 @@ public final class StoredSite implements SiteView {
         agents.send(grant);
     }
 
-    private void applyAppend(SiteAppend append, int format, long wallMs) {
+    private boolean applyAppend(SiteAppend append, int format, long wallMs) {
+        boolean confirms = !log.keeper().isInForce(append.getSavedRevision());
         long budgetVersion = log.budgetVersion();
         boolean afterLoss = log.followsLoss();
         SiteReceipt receipt;
@@ -438,6 +442,7 @@ public final class StoredSite implements SiteView {
             sample();
         }
         onFolded(log.folds().keepWithinBound(wallMs));
+        return confirms || log.budgetVersion() != budgetVersion;
     }
 
     private void onFolded(@Nullable String flaw) {

@@ -71,6 +71,10 @@ public final class SiteReports {
         return refusalSeries;
     }
 
+    public boolean hasRefusals() {
+        return !numbered.isEmpty();
+    }
+
     /** Those of that series with a higher number and a later time. */
     public List<LocalRefusal> refusalsAfter(long number, long wallMs) {
         return numbered.tailMap(number, false).values().stream()
