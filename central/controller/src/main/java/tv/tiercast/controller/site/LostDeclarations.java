@@ -36,7 +36,8 @@ final class LostDeclarations {
 
     /** Returns whether the table has any. */
     boolean findIn(TableTerms table) {
-        List<Declaration> lacking = table.getDeclarationsCount() == 0 ? List.of() : lackingOf(table, trustsRetiredKeys());
+        List<Declaration> lacking =
+                table.getDeclarationsCount() == 0 ? List.of() : lackingOf(table, trustsRetiredKeys());
         if (!lacking.isEmpty()) {
             found = lacking;
             foundAtRevision = log.declared().revision();
@@ -46,7 +47,9 @@ final class LostDeclarations {
 
     /** Whether it has any that only a retired key has sealed, and no operator trusts that. */
     boolean needsTrust(TableTerms table) {
-        return table.getDeclarationsCount() > 0 && !trustsRetiredKeys() && !lackingOf(table, false).containsAll(lackingOf(table, true));
+        return table.getDeclarationsCount() > 0
+                && !trustsRetiredKeys()
+                && !lackingOf(table, false).containsAll(lackingOf(table, true));
     }
 
     private boolean trustsRetiredKeys() {
