@@ -159,7 +159,7 @@ class AppenderTest {
 
     private boolean take(SiteAppend append, Carriage carriage) {
         unanswered.add(append);
-        return sent.add(new Sent(carriage, Lists.transform(append.getStepsList(), Steps::versionOf)));
+        return sent.add(new Sent(carriage, Lists.transform(Steps.parsed(append.getStepsList()), Steps::versionOf)));
     }
 
     private void answerOldest() {
@@ -167,7 +167,7 @@ class AppenderTest {
         appender.onReceipt(SiteReceipt.newBuilder()
                 .setSentMs(append.getSentMs())
                 .setBaseVersion(append.getDeliveredVersion())
-                .setStoredVersion(Iterables.getLast(Lists.transform(append.getStepsList(), Steps::versionOf), 0L))
+                .setStoredVersion(Iterables.getLast(Lists.transform(Steps.parsed(append.getStepsList()), Steps::versionOf), 0L))
                 .build());
     }
 

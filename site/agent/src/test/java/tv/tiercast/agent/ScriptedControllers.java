@@ -15,8 +15,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.chain.Declared;
+import tv.tiercast.core.chain.SiteFacts;
+import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.link.LinkState;
@@ -314,25 +317,40 @@ final class ScriptedControllers {
     /** Each record that an owner has sent, whether or not it was stored or voided. */
     List<SiteRecord> proposed() {
         return appends.stream()
-                .flatMap(append -> append.getStepsList().stream())
+                .flatMap(append -> Steps.parsed(append.getStepsList()).stream())
                 .filter(ChainStep::hasRecord)
                 .map(ChainStep::getRecord)
                 .distinct()
                 .toList();
     }
 
+    /** A rebuild for each append would take too long, so it is kept for those that do more than extend the chain. */
+    private void followEnd(SiteAppend append) {
+        for (ChainStep step : Steps.parsed(append.getStepsList())) {
+            if (step.hasRecord()
+                    && step.getRecord().getParent() == ledger.version()
+                    && Steps.versionOf(step) <= keeper.end().version()) {
+                ledger = Chain.follow(ledger, step);
+            }
+        }
+        if (!SiteFacts.of(ledger).equals(keeper.end())) {
+            ledger = keeper.chain().end();
+        }
+    }
+
     private void store(Link link, SiteAppend append) {
-        long storedVersion = keeper.chain().end().version();
-        SiteReceipt receipt = keeper.append(append, (step, rows, before) -> {
+        long storedVersion = keeper.end().version();
+        SiteReceipt receipt = keeper.append(append, (stored, lateWallMs, before) -> {
+            ChainStep step = Steps.parse(stored.bytes());
             delivered.add(step.hasOpening() ? requestsKeptBy(step.getOpening()) : step.getRecord());
-            datedWallMs = rows.getWallMs();
+            datedWallMs = Steps.dated(step.getRecord(), lateWallMs).getWallMs();
             endedCut = step.hasEndedCut() ? step.getEndedCut() : endedCut;
         });
         send(link, ToSite.newBuilder().setReceipt(receipt));
-        ledger = keeper.chain().end();
+        followEnd(append);
         log.clear();
         log.addAll(delivered);
-        keeper.chain().tail().forEach(step -> log.add(step.getRecord()));
+        keeper.tail().forEach(step -> log.add(Steps.parse(step.bytes()).getRecord()));
         log.stream().filter(record -> record.getVersion() > storedVersion).forEach(this::noteRequests);
     }
 

@@ -20,8 +20,11 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.core.chain.Rebuild;
+import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.history.feed.wire.DeliveredOpening;
 import tv.tiercast.history.feed.wire.DeliveredStep;
 import tv.tiercast.history.feed.wire.FeedNote;
 import tv.tiercast.history.feed.wire.OwnRefusal;
@@ -31,8 +34,7 @@ import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.history.store.HistoryTable;
 import tv.tiercast.history.store.RowWriter;
 import tv.tiercast.history.store.TableFiles;
-import tv.tiercast.protocol.chain.ChainStep;
-import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.chain.StoredChain;
 
 /** Reads a controller's notes, and writes rows. One thread owns it. What it cannot write is lost, and its coverage says so. */
 public final class FleetFollower {
@@ -76,7 +78,8 @@ public final class FleetFollower {
     public void read(FeedNote note) {
         try {
             switch (note.getKindCase()) {
-                case STEP -> onStep(note.getStep());
+                case RECORD -> onRecord(note.getRecord());
+                case OPENING -> onOpening(note.getOpening());
                 case COPY -> onCopy(note.getCopy());
                 case ALARM -> site(note.getAlarm().getSite()).onAlarm(note.getAlarm());
                 case REFUSAL -> onRefusal(note.getRefusal());
@@ -117,32 +120,35 @@ public final class FleetFollower {
         minutes.values().forEach(ShardMinute::spoil);
     }
 
-    private void onStep(DeliveredStep delivered) {
-        ChainStep step = delivered.getStep();
-        int site = step.hasOpening()
-                ? step.getOpening().getSite()
-                : step.getRecord().getSite();
-        if (lostSites.contains(site)) {
-            onRowsLost();
-        } else if (step.hasOpening()) {
-            follow(
-                    site,
-                    follower -> follower.onOpening(
-                            step.getOpening(),
-                            step.getEndedCut(),
-                            delivered.getAfterLoss(),
-                            delivered.getLoggedWallMs()));
-        } else {
-            follow(site, follower -> follower.onRecord(step.getRecord(), delivered.getLoggedWallMs()));
-        }
+    private void onRecord(DeliveredStep delivered) {
+        follow(
+                delivered.getSite(),
+                follower -> follower.onRecord(
+                        Steps.dated(Steps.parse(delivered.getStep()).getRecord(), delivered.getLateWallMs()),
+                        delivered.getLoggedWallMs()));
     }
 
-    private void onCopy(SiteSnapshot copy) {
-        lostSites.remove(copy.getSite());
-        follow(copy.getSite(), follower -> follower.startFrom(Ledger.fromSnapshot(copy)));
+    private void onOpening(DeliveredOpening delivered) {
+        follow(
+                delivered.getOpening().getSite(),
+                follower -> follower.onOpening(
+                        delivered.getOpening(),
+                        delivered.getEndedCut(),
+                        delivered.getAfterLoss(),
+                        delivered.getLoggedWallMs()));
+    }
+
+    private void onCopy(StoredChain copy) {
+        Ledger ledger = new Rebuild(copy).delivered();
+        lostSites.remove(ledger.site());
+        site(ledger.site()).startFrom(ledger);
     }
 
     private void follow(int site, Consumer<SiteFollower> change) {
+        if (lostSites.contains(site)) {
+            onRowsLost();
+            return;
+        }
         try {
             change.accept(site(site));
         } catch (RuntimeException e) {

@@ -31,6 +31,7 @@ public final class SummaryPace {
                         .clearSentBytes()
                         .clearSentKbps()
                         .clearVitals()
+                        .clearDark()
                         .clearLocalRefusals())
                 .build();
         boolean news = !gist.equals(last)

@@ -12,7 +12,7 @@ import tv.tiercast.agent.link.Controllers;
 import tv.tiercast.agent.link.SummaryPace;
 import tv.tiercast.agent.site.ChainCourier;
 import tv.tiercast.core.chain.SiteSteward;
-import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -237,7 +237,7 @@ final class SyntheticSite implements SyntheticWorld {
 
     @Override
     public void send(SiteAppend append, Carriage carriage, boolean repeat) {
-        append.getStepsList().forEach(step -> stores.onSent(Steps.versionOf(step), lane.nowNanos()));
+        append.getStepsList().forEach(step -> stores.onSent(new StoredStep(step).version(), lane.nowNanos()));
         lane.tally().appends++;
         lane.tally().repeats += repeat ? 1 : 0;
         courier.sendAppend(header().setAppend(append), carriage, repeat);
