@@ -12,7 +12,13 @@ final class AppendWindow {
     /** So many go at once while answers are on time. Further ones are spread evenly over a round trip. */
     private static final int FREE_APPENDS = 3;
 
-    /** With its jitter, that is a second. */
+    /** A wait that is this much over twice the shortest is spent in a queue, which only fewer appends can shorten. */
+    private static final long QUEUED_MS = 40;
+
+    /** A wait that is usual gets no repeat, up to this. */
+    private static final long LONGEST_USUAL_MS = 3_000;
+
+    /** Repeats back off to this. With its jitter, that is a second. */
     private static final long LONGEST_PATIENCE_MS = 800;
 
     private static final int MOST_DOUBLINGS = 6;
@@ -30,6 +36,7 @@ final class AppendWindow {
     private double deviationMs;
 
     private long lastWaitMs;
+    private long shortestWaitMs = LONGEST_USUAL_MS;
     private int repeats;
 
     AppendWindow(long seed) {
@@ -60,12 +67,13 @@ final class AppendWindow {
         while (!unanswered.isEmpty() && unanswered.getFirst().version <= storedVersion) {
             unanswered.removeFirst();
         }
-        lastWaitMs = Math.min(waitedMs, LONGEST_PATIENCE_MS);
+        lastWaitMs = Math.min(waitedMs, LONGEST_USUAL_MS);
+        shortestWaitMs = Math.min(shortestWaitMs, lastWaitMs);
         if (Double.isNaN(usualMs)) {
             usualMs = lastWaitMs;
         }
         // One pause must not slow the repeats of the next seconds.
-        double errorMs = Math.min(waitedMs - usualMs, 2 * lateAfterMs() + 1);
+        double errorMs = Math.min(lastWaitMs - usualMs, 2 * lateAfterMs() + 1);
         usualMs += errorMs / 8;
         deviationMs += (Math.abs(errorMs) - deviationMs) / 4;
     }
@@ -77,15 +85,16 @@ final class AppendWindow {
         }
         long lastMs = unanswered.getLast().atMs;
         long spanMs = lastMs - unanswered.getFirst().atMs;
-        long shareMs = unanswered.size() < FREE_APPENDS ? 0 : Math.max(spanMs, lastWaitMs) / FREE_APPENDS;
+        boolean queued = lastWaitMs > 2 * shortestWaitMs + QUEUED_MS;
+        long shareMs = queued ? lastWaitMs / 2 : unanswered.size() < FREE_APPENDS ? 0 : Math.max(spanMs, lastWaitMs) / FREE_APPENDS;
         long gapMs = Math.max(shareMs, spanMs - lateAfterMs());
         return gapMs == 0 ? 0 : lastMs + gapMs;
     }
 
     /** How long to wait for a receipt before the next repeat. */
     long patienceMs(long leastMs) {
-        long doubledMs = Math.max(leastMs, lateAfterMs()) << Math.min(repeats, MOST_DOUBLINGS);
-        long waitMs = Math.max(leastMs, Math.min(LONGEST_PATIENCE_MS, doubledMs));
+        long firstMs = Math.max(leastMs, Math.min(LONGEST_USUAL_MS, lateAfterMs()));
+        long waitMs = Math.max(firstMs, Math.min(LONGEST_PATIENCE_MS, firstMs << Math.min(repeats, MOST_DOUBLINGS)));
         return waitMs + jitter.nextLong(waitMs / JITTER_DIVISOR + 1);
     }
 

@@ -15,8 +15,9 @@ import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
- * Numbers one owner's steps, and sends them to the controllers until they are stored or voided. Each datagram has all the
- * steps that are unanswered, so it makes up for any that was lost or overtaken. Those that fit none go on the link, in order.
+ * Numbers one owner's steps, and sends them to the controllers until they are stored or voided. A datagram also has the
+ * unanswered steps that it has room for, so it makes up for one that was lost or overtaken. What fits none goes on the link,
+ * and later steps follow it there.
  */
 final class Appender {
     /** The longest that an idle owner waits to say what it has delivered. */
@@ -208,24 +209,26 @@ final class Appender {
     }
 
     private void send(boolean repeat, boolean needsLink) {
-        long nowMs = world.nowMs();
+        SiteAppend.Builder append = report();
+        int roomBytes = needsLink ? -1 : POSTED_BYTES - append.build().getSerializedSize();
+        int linked = repeat ? 0 : countUpTo(linkedVersion);
+        int from = repeat || linked > 0 ? 0 : countUpTo(sentVersion);
+        boolean posted = bytesFrom(from) <= roomBytes;
+        while (posted && from > 0 && bytesFrom(from - 1) <= roomBytes) {
+            from--;
+        }
+        from = posted ? from : linked;
+        linkedVersion = posted ? 0 : lastVersion;
         if (lastVersion > sentVersion) {
-            window.onSent(lastVersion, nowMs);
+            window.onSent(lastVersion, world.nowMs());
             sentVersion = lastVersion;
         }
-        SiteAppend.Builder append = report();
-        int bytes = bytesOf(unstored);
-        boolean posted =
-                !needsLink && bytes < POSTED_BYTES && bytes + append.build().getSerializedSize() <= POSTED_BYTES;
-        int skipped = posted || repeat ? 0 : countLinked();
-        linkedVersion = posted ? 0 : lastVersion;
-        if (skipped == 0 || repeatMs == NEVER) {
-            repeatMs = nowMs + patienceMs();
+        if (from == 0 || repeatMs == NEVER) {
+            repeatMs = world.nowMs() + patienceMs();
         }
         world.send(
-                append.addAllSteps(takenAtOnce(unstored.subList(skipped, unstored.size())))
-                        .build(),
-                posted ? Carriage.POSTED : skipped == 0 ? Carriage.LINKED : Carriage.FOLLOWING,
+                append.addAllSteps(takenAtOnce(unstored.subList(from, unstored.size()))).build(),
+                posted ? Carriage.POSTED : from == 0 ? Carriage.LINKED : Carriage.FOLLOWING,
                 repeat);
     }
 
@@ -242,9 +245,9 @@ final class Appender {
     }
 
     /** Of the unstored steps. */
-    private int countLinked() {
+    private int countUpTo(long version) {
         int count = unstored.size();
-        while (count > 0 && Steps.versionOf(unstored.get(count - 1)) > linkedVersion) {
+        while (count > 0 && Steps.versionOf(unstored.get(count - 1)) > version) {
             count--;
         }
         return count;
@@ -266,12 +269,12 @@ final class Appender {
     }
 
     private long patienceMs() {
-        return window.patienceMs(world.patienceMs(bytesOf(unstored)));
+        return window.patienceMs(world.patienceMs(bytesFrom(0)));
     }
 
-    private static int bytesOf(List<ChainStep> steps) {
+    private int bytesFrom(int first) {
         long bytes = 0;
-        for (ChainStep step : steps) {
+        for (ChainStep step : unstored.subList(first, unstored.size())) {
             bytes += CodedOutputStream.computeMessageSize(SiteAppend.STEPS_FIELD_NUMBER, step);
         }
         return Ints.saturatedCast(bytes);

@@ -122,9 +122,9 @@ public interface SiteWorld {
 
     /** How an append travels. */
     enum Carriage {
-        /** In a datagram, with all the unanswered steps. */
+        /** In a datagram. */
         POSTED,
-        /** On the link, with all of them too. */
+        /** On the link, with all the unanswered steps. */
         LINKED,
         /** On the link, with those that it has not yet carried. */
         FOLLOWING

@@ -54,6 +54,28 @@ class AppenderTest {
     }
 
     @Test
+    void aTailThatHasOutgrownADatagramTakesTheLinkOnlyToBeRepeated() {
+        send(400);
+        send(400);
+        send(400);
+        appender.repeatNow();
+        appender.flush();
+
+        assertThat(sent.subList(2, 4)).containsExactly(Sent.by(POSTED, 2L, 3L), Sent.by(LINKED, 1L, 2L, 3L));
+    }
+
+    @Test
+    void controllersThatStaySlowGetTwoInARoundTripAndNoRepeats() {
+        playRequestEachMs(1_000, 10);
+        playRequestEachMs(60_000, 1_500);
+        sent.clear();
+
+        playRequestEachMs(15_000, 1_500);
+
+        assertThat(sent.size()).isBetween(18, 22);
+    }
+
+    @Test
     void stepsFollowAnUnansweredLargeOneOnTheLink() {
         send(10);
         send(2_000);
