@@ -93,9 +93,9 @@ final class Appender {
         return nextVersion() - Math.max(firstVersion, Math.min(storedVersion, deliveredVersion)) <= span;
     }
 
-    /** See {@link AppendWindow#gathersUntilMs}. */
+    /** See {@link AppendWindow#gathersUntilMs}. Work may join an append that goes anyway, or a restless budget would starve it. */
     long gathersUntilMs() {
-        return window.gathersUntilMs();
+        return lastVersion > sentVersion ? 0 : window.gathersUntilMs();
     }
 
     /** Takes the step of the {@link #nextVersion}, which voids all that follow its parent. */

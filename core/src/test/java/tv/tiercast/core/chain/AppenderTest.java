@@ -144,6 +144,16 @@ class AppenderTest {
     }
 
     @Test
+    void gatheredWorkJoinsAnAppendThatGoesAnyway() {
+        playRequestEachMs(1_000, 60_000);
+        assertThat(appender.gathersUntilMs()).isGreaterThan(nowMs);
+
+        add(10);
+
+        assertThat(appender.gathersUntilMs()).isZero();
+    }
+
+    @Test
     void aDeliveryIsReportedOnceAndAtLeisure() {
         send(10);
         send(10);
