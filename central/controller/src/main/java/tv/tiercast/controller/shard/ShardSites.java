@@ -57,9 +57,11 @@ final class ShardSites implements ShardView {
     }
 
     void replaceAll(List<SiteLog> restored) {
+        List<StoredSite> former = List.copyOf(sites.values());
         sites.clear();
         configVersion = -1;
         restored.stream().map(log -> new StoredSite(log, host)).forEach(site -> sites.put(site.id(), site));
+        former.forEach(site -> findOrCreate(site.id()).inherit(site));
     }
 
     void setBusy(boolean busy) {

@@ -114,6 +114,11 @@ final class AgentFeeds {
         push(agent);
     }
 
+    /** A snapshot has replaced the site. Its standby would not speak again for long. */
+    void inherit(AgentFeeds former) {
+        agents.addAll(former.agents);
+    }
+
     void push() {
         for (int i = 0; i < agents.size(); i++) {
             push(agents.get(i));

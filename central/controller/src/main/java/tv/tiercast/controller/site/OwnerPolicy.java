@@ -31,9 +31,10 @@ final class OwnerPolicy {
         this.host = host;
     }
 
-    /** The owner may know of a standby that died before this controller started. */
+    /** A standby says little while its owner is well, and may have died before this controller started. */
     void onOwnersVitals(List<NodeVitals> vitals) {
         for (NodeVitals node : vitals) {
+            heardSecondAgent |= !node.getStandby().isEmpty();
             lostStandby |= node.getConcernsList().stream()
                     .anyMatch(concern -> concern.getName().equals(Concerns.NO_STANDBY) && !concern.getAdvice());
         }

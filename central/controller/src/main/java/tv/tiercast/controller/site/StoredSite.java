@@ -198,6 +198,11 @@ public final class StoredSite implements SiteView {
         }
     }
 
+    /** Takes over the agents of the site that this one replaces. */
+    public void inherit(StoredSite former) {
+        agents.inherit(former.agents);
+    }
+
     /** Sends its agents what they lack. */
     public void push() {
         agents.push();

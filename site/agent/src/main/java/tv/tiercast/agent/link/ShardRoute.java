@@ -57,8 +57,10 @@ public final class ShardRoute {
         if (route == null || route.link().echoes.heardMs() > sinceMs) {
             return null;
         }
+        // Behind slow commits silence is usual, and relays would only add to the work.
+        boolean suspect = nowMs - sinceMs <= DETOUR_MS || contact.isSilentAlone(route.link());
         route.link().askUnlessWithin(SiteProtocol.ASK_MS, nowMs);
-        return relay(attempt);
+        return suspect ? relay(attempt) : null;
     }
 
     /** False for a leader that others know to have been deposed. */

@@ -12,11 +12,15 @@ import tv.tiercast.protocol.site.SiteSummary;
 
 /** What a site sends to every replica: its agent's hellos, and its owner's summaries. */
 final class ReplicaReports {
+    /** A replica drops a hello that comes before its shard, and a standby says nothing else to it. */
+    private static final long FIRST_PATIENCE_MS = 2_000;
+
     /** What one replica has had on its present connection. */
     private static final class Told {
         final long connection;
         long helloMs = Long.MIN_VALUE / 2;
         long helloRefusal;
+        long patienceMs;
         boolean owesAnswer;
         boolean inStep;
 
@@ -107,10 +111,10 @@ final class ReplicaReports {
             summary.addAllVitals(site.vitals.list());
         }
         FromSite news = header().setSummary(summary).build();
-        boolean isNews = pace.take(news);
+        SummaryPace.Readers readers = pace.take(news);
         for (ControllerLink replica : site.shard().replicas()) {
             Told had = toldTo(replica);
-            if (replica.hasRoom() && (isNews || !had.inStep)) {
+            if (replica.hasRoom() && (readers.include(replica, site.shard().route()) || !had.inStep)) {
                 sendTo(replica, had.inStep ? news : whole(summary));
             }
             had.inStep = replica.hasRoom();

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.synthetic;
 
+import tv.tiercast.agent.link.ShardRoute;
 import com.google.common.collect.Lists;
 import java.util.HashMap;
 import java.util.List;
@@ -351,9 +352,9 @@ final class SyntheticSite implements SyntheticWorld {
                     Shortage.of(settings.catalog(), ledger, measurements()).toMessage());
         }
         FromSite message = header().setSummary(summary).build();
-        if (summaries.take(message)) {
-            lane.shardOf(id).replicas().forEach(replica -> replica.send(message));
-        }
+        SummaryPace.Readers readers = summaries.take(message);
+        ShardRoute shard = lane.shardOf(id);
+        shard.replicas().stream().filter(replica -> readers.include(replica, shard.route())).forEach(replica -> replica.send(message));
     }
 
     private boolean isOpen() {
