@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.query.Queries;
 import tv.tiercast.controller.query.SiteAlarm;
+import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
@@ -134,7 +136,14 @@ final class ThreeHistories implements AutoCloseable {
 
     void commit(int site, SiteRecord.Builder made) {
         SiteRecord record = unheard(site, made);
-        tell(chronicler -> chronicler.onRecord(record, record.getWallMs()));
+        tell(chronicler -> chronicler.onRecord(stored(record), 0, record.getWallMs()));
+    }
+
+    /** As a replica has it. A record that names no parent follows the version before it. */
+    static StoredStep stored(SiteRecord record) {
+        long parent = record.getParent() == 0 ? record.getVersion() - 1 : record.getParent();
+        return new StoredStep(
+                Steps.of(record.toBuilder().setParent(parent).build()).toByteString());
     }
 
     /** As when a replica is sent a snapshot in place of the records. */

@@ -1,13 +1,16 @@
 package tv.tiercast.core.chain;
 
+import java.util.List;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RefusedDemand;
 import tv.tiercast.core.ledger.SavedHolds;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.StepCounts;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
@@ -30,9 +33,12 @@ public record SiteFacts(
         int viewers,
         int parked,
         int rationed,
-        int groups) {
+        int groups,
+        int refused,
+        long refusedUntilWallMs) {
 
     public static SiteFacts of(Ledger ledger) {
+        List<Refusal> refused = ledger.refusals().isEmpty() ? List.of() : RefusedDemand.of(ledger, 0);
         return new SiteFacts(
                 ledger.site(),
                 ledger.version(),
@@ -45,48 +51,86 @@ public record SiteFacts(
                 ledger.size(),
                 ledger.parked(),
                 ledger.rationed(),
-                ledger.groups().carried());
+                ledger.groups().carried(),
+                refused.size(),
+                refused.isEmpty() ? 0 : ledger.refusals().lapseWallMs(refused.get(refused.size() - 1)::equals));
+    }
+
+    static SiteFacts of(ChainStep saved) {
+        return opened(saved.getOpening(), saved.getCounts());
+    }
+
+    ChainStep toMessage() {
+        return countedIn(Steps.of(SiteSnapshot.newBuilder()
+                .setSite(site)
+                .setVersion(version)
+                .setOwner(owner)
+                .setConfigVersion(configVersion)
+                .setBudget(budget)
+                .setHolds(holds)
+                .build()));
+    }
+
+    /** How many viewers still lack the uplink that they were refused for. Some may be forgotten before the last is. */
+    public int refusedAt(long wallMs) {
+        return wallMs <= refusedUntilWallMs ? refused : 0;
     }
 
     /** The facts after a step that follows these, by its owner's word. */
-    SiteFacts after(ChainStep step) {
-        if (step.hasOpening()) {
-            SiteSnapshot opening = step.getOpening();
-            return with(
-                    step,
-                    opening.getOwner(),
-                    opening.getConfigVersion(),
-                    opening.getBudget(),
-                    Budgets.effectiveKbps(opening.getBudget()),
-                    SavedHolds.savedPartOf(opening.getHolds()));
+    SiteFacts after(StoredStep step) {
+        if (step.isOpening()) {
+            return of(step.opening());
         }
-        SiteRecord record = step.getRecord();
-        return with(
-                step,
-                record.hasOwner() ? record.getOwner() : owner,
-                record.getConfigVersion() != 0 ? record.getConfigVersion() : configVersion,
-                record.hasBudget() ? record.getBudget() : budget,
-                record.hasBudget() ? Budgets.effectiveKbps(record.getBudget()) : budgetKbps,
-                SavedHolds.savedAfter(holds, record));
+        SiteRecord terms = step.terms();
+        return counted(
+                site,
+                step.version(),
+                terms.hasOwner() ? terms.getOwner() : owner,
+                step.configVersion() != 0 ? step.configVersion() : configVersion,
+                terms.hasBudget() ? terms.getBudget() : budget,
+                terms.hasBudget() ? Budgets.effectiveKbps(terms.getBudget()) : budgetKbps,
+                SavedHolds.savedAfter(holds, terms),
+                step.counts());
     }
 
     /** The step that has led to these facts, with their counts. */
-    ChainStep countedIn(ChainStep step) {
+    public ChainStep countedIn(ChainStep step) {
         return step.toBuilder()
-                .setCounts(StepCounts.newBuilder()
+                .setCounts(step.getCounts().toBuilder()
                         .setLoadKbps(loadKbps)
                         .setViewers(viewers)
                         .setParked(parked)
                         .setRationed(rationed)
-                        .setGroups(groups))
+                        .setGroups(groups)
+                        .setRefused(refused)
+                        .setRefusedUntilWallMs(refusedUntilWallMs))
                 .build();
     }
 
-    private SiteFacts with(ChainStep step, Owner by, long underConfig, Budget under, long underKbps, Holds held) {
-        StepCounts counts = step.getCounts();
+    private static SiteFacts opened(SiteSnapshot opening, StepCounts counts) {
+        return counted(
+                opening.getSite(),
+                opening.getVersion(),
+                opening.getOwner(),
+                opening.getConfigVersion(),
+                opening.getBudget(),
+                Budgets.effectiveKbps(opening.getBudget()),
+                SavedHolds.savedPartOf(opening.getHolds()),
+                counts);
+    }
+
+    private static SiteFacts counted(
+            int site,
+            long version,
+            Owner by,
+            long underConfig,
+            Budget under,
+            long underKbps,
+            Holds held,
+            StepCounts counts) {
         return new SiteFacts(
                 site,
-                Steps.versionOf(step),
+                version,
                 by,
                 underConfig,
                 under,
@@ -96,6 +140,8 @@ public record SiteFacts(
                 counts.getViewers(),
                 counts.getParked(),
                 counts.getRationed(),
-                counts.getGroups());
+                counts.getGroups(),
+                counts.getRefused(),
+                counts.getRefusedUntilWallMs());
     }
 }

@@ -46,6 +46,7 @@ public final class SummaryPace {
                         .clearShortage()
                         .clearUntold()
                         .clearVitals()
+                        .clearDark()
                         .clearLocalRefusals())
                 .build();
         boolean news = !gist.equals(lastGist) || summary.getVitalsCount() > 0 || summary.getLocalRefusalsCount() > 0;
