@@ -167,7 +167,8 @@ class AppenderTest {
         appender.onReceipt(SiteReceipt.newBuilder()
                 .setSentMs(append.getSentMs())
                 .setBaseVersion(append.getDeliveredVersion())
-                .setStoredVersion(Iterables.getLast(Lists.transform(Steps.parsed(append.getStepsList()), Steps::versionOf), 0L))
+                .setStoredVersion(
+                        Iterables.getLast(Lists.transform(Steps.parsed(append.getStepsList()), Steps::versionOf), 0L))
                 .build());
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.api.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.Attach;
+import tv.tiercast.protocol.site.Question;
 import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
@@ -62,18 +64,18 @@ class OtherReleaseTest {
 
     /** Claims sites 0 and 1, whose forwarders are both old. Only the agent of site 1 is of another release. */
     private static final class TwoSites implements LinkHandler {
-        private long nextMs = Long.MIN_VALUE;
+        @Override
+        public void onOpen(Link link) {
+            link.loop().every(200, MILLISECONDS, () -> speak(link));
+        }
 
         @Override
-        public void onOpen(Link link) {}
+        public void onFrame(Link link, byte[] frame) {}
 
-        @Override
-        public void onFrame(Link link, byte[] frame) {
-            if (link.loop().nowMs() < nextMs) {
-                return;
-            }
-            nextMs = link.loop().nowMs() + 200;
-            AgentFrame.Builder answer = AgentFrame.newBuilder().setProtocol(SiteProtocol.VERSION);
+        private static void speak(Link link) {
+            AgentFrame.Builder answer = AgentFrame.newBuilder()
+                    .setProtocol(SiteProtocol.VERSION)
+                    .setQuestion(Question.getDefaultInstance());
             for (int site = 0; site < 2; site++) {
                 SiteSummary.Builder summary = answer.addMessagesBuilder()
                         .setSite(site)

@@ -15,7 +15,8 @@ public final class SummaryPace {
         ALL;
 
         public boolean include(ControllerLink replica, ShardRoute.@Nullable Route route) {
-            return this == ALL || (this == LEADER && route != null && route.link().equals(replica));
+            return this == ALL
+                    || (this == LEADER && route != null && route.link().equals(replica));
         }
     }
 

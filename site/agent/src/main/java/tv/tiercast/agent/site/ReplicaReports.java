@@ -64,7 +64,10 @@ final class ReplicaReports {
         for (ControllerLink replica : site.shard().replicas()) {
             Told had = toldTo(replica);
             boolean hasNews = owesRefusals(had) && !site.shard().cutOff(nowMs);
-            if (nowMs - had.helloMs >= (hasNews ? REFUSALS_EVERY_MS : site.keysEveryMs()) && replica.hasRoom()) {
+            long everyMs = hasNews ? REFUSALS_EVERY_MS : site.keysEveryMs();
+            if (nowMs - had.helloMs >= (had.owesAnswer ? Math.min(everyMs, had.patienceMs) : everyMs)
+                    && replica.hasRoom()) {
+                had.patienceMs = had.owesAnswer ? Math.min(site.keysEveryMs(), 2 * had.patienceMs) : FIRST_PATIENCE_MS;
                 had.helloMs = nowMs;
                 had.owesAnswer = true;
                 replica.send(

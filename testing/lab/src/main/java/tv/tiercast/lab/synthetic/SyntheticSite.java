@@ -1,6 +1,5 @@
 package tv.tiercast.lab.synthetic;
 
-import tv.tiercast.agent.link.ShardRoute;
 import com.google.common.collect.Lists;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.Controllers;
+import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.agent.link.SummaryPace;
 import tv.tiercast.agent.site.ChainCourier;
 import tv.tiercast.core.chain.SiteSteward;
@@ -354,7 +354,9 @@ final class SyntheticSite implements SyntheticWorld {
         FromSite message = header().setSummary(summary).build();
         SummaryPace.Readers readers = summaries.take(message);
         ShardRoute shard = lane.shardOf(id);
-        shard.replicas().stream().filter(replica -> readers.include(replica, shard.route())).forEach(replica -> replica.send(message));
+        shard.replicas().stream()
+                .filter(replica -> readers.include(replica, shard.route()))
+                .forEach(replica -> replica.send(message));
     }
 
     private boolean isOpen() {
