@@ -15,11 +15,15 @@ import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** What a site sends to every replica: its agent's hellos, and its owner's summaries. */
 final class ReplicaReports {
+    /** A replica drops a hello that comes before its shard, and a standby says nothing else to it. */
+    private static final long FIRST_PATIENCE_MS = 2_000;
+
     /** What one replica has had on its present connection. */
     private static final class Told {
         final long connection;
         long helloMs = Long.MIN_VALUE / 2;
         long helloRefusal;
+        long patienceMs;
         boolean owesAnswer;
         boolean inStep;
 
@@ -60,7 +64,10 @@ final class ReplicaReports {
         for (ControllerLink replica : site.shard().replicas()) {
             Told had = toldTo(replica);
             boolean hasNews = owesRefusals(had) && !site.shard().cutOff(nowMs);
-            if (nowMs - had.helloMs >= (hasNews ? REFUSALS_EVERY_MS : site.keysEveryMs()) && replica.hasRoom()) {
+            long everyMs = hasNews ? REFUSALS_EVERY_MS : site.keysEveryMs();
+            if (nowMs - had.helloMs >= (had.owesAnswer ? Math.min(everyMs, had.patienceMs) : everyMs)
+                    && replica.hasRoom()) {
+                had.patienceMs = had.owesAnswer ? Math.min(site.keysEveryMs(), 2 * had.patienceMs) : FIRST_PATIENCE_MS;
                 had.helloMs = nowMs;
                 had.owesAnswer = true;
                 replica.send(
@@ -110,10 +117,10 @@ final class ReplicaReports {
             addVitals(summary);
         }
         FromSite news = header().setSummary(summary).build();
-        boolean isNews = pace.take(news);
+        SummaryPace.Readers readers = pace.take(news);
         for (ControllerLink replica : site.shard().replicas()) {
             Told had = toldTo(replica);
-            if (replica.hasRoom() && (isNews || !had.inStep)) {
+            if (replica.hasRoom() && (readers.include(replica, site.shard().route()) || !had.inStep)) {
                 sendTo(replica, had.inStep ? news : whole(summary));
             }
             had.inStep = replica.hasRoom();

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.Controllers;
+import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.agent.link.SummaryPace;
 import tv.tiercast.agent.site.ChainCourier;
 import tv.tiercast.core.chain.SiteSteward;
@@ -351,9 +352,11 @@ final class SyntheticSite implements SyntheticWorld {
                     Shortage.of(settings.catalog(), ledger, measurements()).toMessage());
         }
         FromSite message = header().setSummary(summary).build();
-        if (summaries.take(message)) {
-            lane.shardOf(id).replicas().forEach(replica -> replica.send(message));
-        }
+        SummaryPace.Readers readers = summaries.take(message);
+        ShardRoute shard = lane.shardOf(id);
+        shard.replicas().stream()
+                .filter(replica -> readers.include(replica, shard.route()))
+                .forEach(replica -> replica.send(message));
     }
 
     private boolean isOpen() {
