@@ -21,8 +21,8 @@ public interface BurstSender {
     }
 
     /**
-     * Call it on the ports' loop, and leave the list alone afterwards. They leave in any order, and a small burst goes
-     * ahead of what remains of a large one.
+     * Call it on the ports' loop, and leave the list alone afterwards. Any thread may get an element, once, so the list can make
+     * them as they are needed. They leave in any order, and a small burst goes ahead of what remains of a large one.
      *
      * @param whenSent runs on any thread, once the last has been handed over
      */

@@ -36,6 +36,11 @@ public interface Platform extends AutoCloseable {
     /** How many loops can usefully run at once. */
     int cores();
 
+    /** Ask for it well before it is needed, since it may have threads to start. */
+    default Crew crew() {
+        return Crew.NONE;
+    }
+
     /** Stops the node at once and reports the cause. */
     void fail(String cause, Throwable error);
 

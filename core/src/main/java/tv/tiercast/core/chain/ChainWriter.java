@@ -92,9 +92,7 @@ final class ChainWriter implements Tenure {
         }
         installer.installStored();
         if (installer.mayVoid()) {
-            SiteLimits.EarlyCut cut = parts.calls().isSaved() && installer.hasSentTooMuch()
-                    ? parts.limits().earlyCutOf(sent())
-                    : null;
+            SiteLimits.EarlyCut cut = earlyCut();
             if (cut != null || (installer.mustVoid() && appender.wasAnswered())) {
                 if (!appender.isWithin(VersionSpans.REPAIRING)) {
                     return Outcome.OPEN_AGAIN;
@@ -135,6 +133,13 @@ final class ChainWriter implements Tenure {
         return interrupted || replans ? dueMs : Math.max(dueMs, appender.gathersUntilMs());
     }
 
+    /** Null if none is due. */
+    SiteLimits.@Nullable EarlyCut earlyCut() {
+        return installer.mayVoid() && parts.calls().isSaved() && installer.hasSentTooMuch()
+                ? parts.limits().earlyCutOf(sent())
+                : null;
+    }
+
     /** A void follows the installs that are under way, so that a cut can share the forwarder's next sync with them. */
     private Ledger sent() {
         return chain.at(installer.sentVersion());
@@ -144,7 +149,7 @@ final class ChainWriter implements Tenure {
         Ledger parent = early != null ? early.uncut() : sent();
         long uncutLoadKbps = parent.loadKbps();
         SiteRecord.Builder record = early != null
-                ? planner.cut(parent, early.catalog(), early.budget(), world.nowMs())
+                ? planner.cut(parent, parts.draft().recordOf(early), early.budget(), world.nowMs())
                         .setEarly(true)
                 : refit(parent);
         plansBlind |= installer.agedVoids() >= MAX_AGED_VOIDS && world.nowMs() >= installer.takesDeadlinesAtMs();

@@ -286,6 +286,14 @@ public final class SiteSteward {
         }
     }
 
+    /** The planning of a cut that is due. Any thread may run it, if nothing else touches the site until the next {@link #advance}. */
+    public Runnable draftCut() {
+        SiteLimits.EarlyCut cut = tenure instanceof ChainWriter writer
+                ? writer.earlyCut()
+                : mayActUnheard() ? parts.limits().earlyCutOf(copy.delivered()) : null;
+        return cut == null ? () -> {} : () -> parts.draft().plan(cut);
+    }
+
     /** Does all that is due. */
     public void advance() {
         parts.limits().forgetDropsIfUnheard();
@@ -295,6 +303,7 @@ public final class SiteSteward {
         if (tenure != null) {
             end(tenure.advance());
         }
+        parts.draft().discard();
         if (tenure != null) {
             tenure.appender().flush();
         } else if (claimant != null && claimDueMs() <= world.nowMs()) {
@@ -374,7 +383,7 @@ public final class SiteSteward {
                 : standing.message().toBuilder();
         SiteLimits.EarlyCut cut = parts.limits().earlyCutOf(copy.delivered());
         if (cut != null && copy.obstacleToFallback() == FallbackObstacle.NO_OBSTACLE) {
-            next.addRecords(FallbackPlanner.plan(copy.delivered(), cut.catalog(), cut.budget()));
+            next.addRecords(parts.draft().recordOf(cut));
             FallbackOverlay fallback = new FallbackOverlay(copy.table(), next.build());
             copy.fallBack(fallback);
             world.onCutSent(fallback.delivered());

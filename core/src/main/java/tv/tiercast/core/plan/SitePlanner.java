@@ -181,12 +181,17 @@ public final class SitePlanner {
      * @param catalog one that {@link FallbackPlanner#knows} the ledger
      */
     public SiteRecord.Builder cut(Ledger ledger, Lineup catalog, Budget budget, long siteNowMs) {
+        return cut(ledger, FallbackPlanner.plan(ledger, catalog, budget), budget, siteNowMs);
+    }
+
+    /** The same with the {@link FallbackPlanner}'s record for that budget. */
+    public SiteRecord.Builder cut(Ledger ledger, SiteRecord planned, Budget budget, long siteNowMs) {
         SiteHolds holds = holdsFor(ledger, false);
 
         holds.observe(ledger, Budgets.effectiveKbps(budget), siteNowMs, false);
         holds.noteCut();
         expected = null;
-        SiteRecord.Builder record = FallbackPlanner.plan(ledger, catalog, budget).toBuilder();
+        SiteRecord.Builder record = planned.toBuilder();
         holds.saveUplink(record);
         return record;
     }

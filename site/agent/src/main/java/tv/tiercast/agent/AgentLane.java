@@ -1,5 +1,7 @@
 package tv.tiercast.agent;
 
+import tv.tiercast.agent.site.CutRounds;
+import tv.tiercast.runtime.Crew;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Collections2;
@@ -58,6 +60,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
     private final long id;
     private final Pulse pulse;
     private final CutsFirst cuts;
+    private final CutRounds rounds;
     private final Consumer<Topology> topologies;
     private List<GuardedSite> woken = new ArrayList<>();
 
@@ -75,6 +78,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         this.loop = loop;
         clock = new SiteClock(platform, loop);
         cuts = new CutsFirst(loop);
+        rounds = new CutRounds(settings.sites().size() > 1 ? platform.crew() : Crew.NONE, sites::get);
         settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, catalogs)));
         forwarder = new ForwarderLink(clock, this);
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
@@ -193,6 +197,9 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     @Override
     public void onForwarderEvent(ForwarderEvent event) {
+        if (event.hasInstalled()) {
+            rounds.run();
+        }
         GuardedSite guarded = sites.get(event.getSite());
         if (guarded != null) {
             guarded.onForwarderEvent(event);
@@ -228,6 +235,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
                     log,
                     this::wake,
                     cuts,
+                    rounds,
                     turns);
             group.members.stream().forEach(site -> {
                 group.guarded.add(new GuardedSite(site, sites.size() / count, services));
@@ -253,6 +261,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     /** A cut goes by no report, and does not wait for those that a stall has left unread. */
     private void advance(GuardedSite site) {
+        rounds.run();
         if (!cuts.holdsLane()) {
             door.catchUp();
         }

@@ -1,5 +1,6 @@
 package tv.tiercast.runtime.real;
 
+import tv.tiercast.runtime.Crew;
 import com.google.common.base.Suppliers;
 import io.netty.channel.DefaultChannelId;
 import io.netty.handler.ssl.OpenSsl;
@@ -28,6 +29,9 @@ import tv.tiercast.runtime.keys.Credentials;
 public final class RealPlatform implements Platform {
     private static final Logger LOG = LoggerFactory.getLogger(RealPlatform.class);
 
+    /** More would only wait for the loop that they help. */
+    private static final int MOST_OF_A_CREW = 3;
+
     private final List<RealLoop> loops = new CopyOnWriteArrayList<>();
     private final List<RealDisk> disks = new CopyOnWriteArrayList<>();
     private final List<LiveFiles<?>> followed = new CopyOnWriteArrayList<>();
@@ -37,6 +41,7 @@ public final class RealPlatform implements Platform {
     private final Supplier<UrgentThreads> urgent =
             Suppliers.memoize(() -> new UrgentThreads(newLoop("governor"), cores()));
     private final RealNetwork network;
+    private @Nullable CrewThreads crew;
 
     private RealPlatform(@Nullable Tls tls) {
         this.network = new RealNetwork(tls, Suppliers.memoize(() -> newLoop("accept")), urgent);
@@ -144,6 +149,21 @@ public final class RealPlatform implements Platform {
     }
 
     @Override
+    public synchronized Crew crew() {
+        if (crew == null && cores() > 1) {
+            UrgentThreads threads = urgent.get();
+            crew = new CrewThreads(Math.min(cores() - 1, MOST_OF_A_CREW), () -> threads.enrol(Urgency.SERVING));
+        }
+        return crew == null ? Crew.NONE : crew;
+    }
+
+    private synchronized void stopCrew() {
+        if (crew != null) {
+            crew.stop();
+        }
+    }
+
+    @Override
     public void fail(String cause, Throwable error) {
         if (!failure.isDone()) {
             stopLoops();
@@ -187,6 +207,7 @@ public final class RealPlatform implements Platform {
 
     private List<? extends Future<?>> stopLoops() {
         network.stop();
+        stopCrew();
         return loops.stream().map(RealLoop::stop).toList();
     }
 }

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.site;
 
+import java.util.concurrent.atomic.AtomicReference;
+import tv.tiercast.runtime.Crew;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
@@ -53,6 +55,27 @@ public final class GuardedSite {
         } catch (RuntimeException e) {
             startAfresh(e);
         }
+    }
+
+    /** Plans a cut that is due on any thread, and then makes it on the lane. */
+    Crew.Job cut() {
+        AtomicReference<Runnable> draft = new AtomicReference<>(() -> {});
+        AtomicReference<RuntimeException> error = new AtomicReference<>();
+        run(running -> draft.set(running.records.draftCut()));
+        return new Crew.Job(
+                () -> {
+                    try {
+                        draft.get().run();
+                    } catch (RuntimeException e) {
+                        error.set(e);
+                    }
+                },
+                () -> {
+                    if (error.get() != null) {
+                        startAfresh(error.get());
+                    }
+                    run(running -> running.records.cut());
+                });
     }
 
     public void advance(long nowMs) {

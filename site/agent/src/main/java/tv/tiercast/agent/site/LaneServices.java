@@ -35,4 +35,5 @@ public record LaneServices(
         Consumer<AgentSite> wake,
 
         CutsFirst cuts,
+        CutRounds rounds,
         PlanningTurns turns) {}

@@ -17,10 +17,7 @@ final class OwnCuts {
     private final CutsFirst lane;
     private final ObstacleCounts missed = new ObstacleCounts();
 
-    /** A cut that the forwarder is saving, until its datagrams are made. */
-    private @Nullable Ledger unprepared;
-
-    /** Its version, until it is delivered; or 0. */
+    /** That of a cut that the forwarder is saving; or 0. */
     private long awaitedVersion;
 
     private long deliveredVersion;
@@ -42,27 +39,19 @@ final class OwnCuts {
 
     void onSent(Ledger cut) {
 
-        unprepared = cut;
+        audience.expectCut(cut.version());
         await(cut.version());
     }
 
     /** The forwarder has rejected a call, or its link has closed. */
     void onFailed() {
-        unprepared = null;
+        audience.expectCut(0);
         await(0);
     }
 
     private void await(long version) {
         awaitedVersion = version;
         lane.note(steward.delivered().site(), isUnderWay());
-    }
-
-    /** Call it a turn after the cut is sent, so that the lane's other sites have sent theirs, and before it is confirmed. */
-    void prepareToTell() {
-        if (unprepared != null && unprepared.version() == awaitedVersion) {
-            audience.prepareToTell(unprepared, steward.chain() == null ? unprepared : steward.delivered());
-        }
-        unprepared = null;
     }
 
     /** Returns whether a cut or a revision has been delivered since the last call. */

@@ -171,7 +171,6 @@ final class SiteRecords {
                 shutOut = false;
                 fitness.onTable();
             }
-            case INSTALLED -> cuts.prepareToTell();
             case REJECTED -> onRejected(event.getRejected(), nowMs);
             case ROSTER -> witnesses.onRoster(event.getRoster(), steward.isUnbroken());
             case APPLIED -> onApplied(event.getApplied());
@@ -198,7 +197,6 @@ final class SiteRecords {
         if (nowMs >= askAgainMs) {
             takeForwarderLink(true);
         }
-        cuts.prepareToTell();
         fitness.advance(steward.tableVersion(), nowMs);
         boolean open = steward.role() == SiteSteward.Role.OWNING;
         if (open) {
@@ -350,12 +348,29 @@ final class SiteRecords {
         inTurn = false;
     }
 
-    /** A cut does not wait for the lane's other events, and nothing is planned ahead of its other sites' cuts. */
+    /** Nothing is planned ahead of a cut, or of those of the lane's other sites. */
     private void cutIfOverloaded() {
-        if (!cuts.isUnderWay() && steward.isOverloaded() && (site.ownership.owned() || actsForOwner())) {
-            CutStage.HEARD.reachedBy(site.id);
-            steward.advance();
+        if (mustCut()) {
+            site.lane.rounds().add(site.id);
+            site.wake();
         }
+    }
+
+    private boolean mustCut() {
+        return !cuts.isUnderWay() && steward.isOverloaded() && (site.ownership.owned() || actsForOwner());
+    }
+
+    /** See {@link SiteSteward#draftCut}. Call {@link #cut} after it. */
+    Runnable draftCut() {
+        if (!mustCut()) {
+            return () -> {};
+        }
+        CutStage.HEARD.reachedBy(site.id);
+        return steward.draftCut();
+    }
+
+    void cut() {
+        steward.advance();
     }
 
     private void tell(long nowMs) {

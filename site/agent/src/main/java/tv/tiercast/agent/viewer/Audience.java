@@ -118,9 +118,9 @@ public final class Audience {
         announcer.onLeftOut(viewers);
     }
 
-    /** Makes the datagrams that {@link #onInstalled} will send if it is given {@code delivered}, at the version of the cut. */
-    public void prepareToTell(Ledger cut, Ledger delivered) {
-        fallback.prepare(cut, delivered);
+    /** The moves of this version will be told in one burst, once it is installed; or none, if it is 0. */
+    public void expectCut(long version) {
+        fallback.expect(version);
     }
 
     /** As a standby: tells those whom the owner may have had no time to tell. */

@@ -62,8 +62,15 @@ final class DatagramEndpoint implements ViewerEndpoint {
     }
 
     @Override
+    public boolean seals() {
+        return true;
+    }
+
+    @Override
     public Datagram seal(ToViewer message) {
-        return new Datagram(replyPort, datagramAddress(), Arrays.copyOf(scratch, write(message)));
+        byte[] bytes = new byte[Datagrams.HEADER_BYTES + message.getSerializedSize() + Datagrams.TAG_BYTES];
+        Datagrams.write(bytes, site, viewer, message, k0, k1);
+        return new Datagram(replyPort, datagramAddress(), bytes);
     }
 
     @Override

@@ -6,10 +6,12 @@ import tv.tiercast.runtime.BurstSender;
 
 /** Tells a site's viewers of its own fallback in one burst. The {@link AssignmentAnnouncer} sees to those that this misses. */
 final class FallbackTelling {
+    private static final long PATIENCE_MS = Long.getLong("patience", 30);
+
     private final Sessions sessions;
     private final AssignmentAnnouncer announcer;
     private final BurstSender sender;
-    private @Nullable SealedMoves unsaved;
+    private long expected;
     private @Nullable SealedMoves told;
     private long toldMs;
 
@@ -19,25 +21,25 @@ final class FallbackTelling {
         this.sender = sender;
     }
 
-    /** See {@link SealedMoves#SealedMoves}. */
-    void prepare(Ledger fallen, Ledger delivered) {
-        if (unsaved == null || !unsaved.areFor(fallen)) {
-            unsaved = new SealedMoves(fallen, delivered, sessions);
-        }
+    /** Takes the version of a cut that the forwarder is saving, or 0. */
+    void expect(long version) {
+        expected = version;
     }
 
-    /** Sends what was prepared for this ledger, if anything, and returns it. */
+    /** Sends the moves of the expected cut if this ledger has it, and returns them. */
     @Nullable
     SealedMoves onDelivered(Ledger ledger, long nowMs) {
-        SealedMoves moves = unsaved;
-        unsaved = moves != null && moves.areAheadOf(ledger) ? moves : null;
-        if (moves == null || !moves.areFor(ledger) || announcer.leavesAnyoneOut()) {
+        long number = expected;
+        if (number == 0 || ledger.version() < number) {
             return null;
         }
-        moves.send(sender);
-        told = moves;
+        expected = 0;
+        if (announcer.leavesAnyoneOut()) {
+            return null;
+        }
+        told = new SealedMoves(ledger, number, sessions, sender);
         toldMs = nowMs;
-        return moves;
+        return told;
     }
 
     void advance(long nowMs) {
@@ -47,8 +49,8 @@ final class FallbackTelling {
         if (!told.areSent()) {
             toldMs = nowMs;
             announcer.onBehind(nowMs);
-        } else if (nowMs - toldMs >= AssignmentAnnouncer.FIRST_REPEAT_MS
-                || (nowMs > toldMs && told.repeatToStragglers())) {
+        } else if (nowMs > toldMs && (told.haveOnlyStragglers() || nowMs - toldMs >= PATIENCE_MS)) {
+            told.repeat();
             told = null;
         }
     }

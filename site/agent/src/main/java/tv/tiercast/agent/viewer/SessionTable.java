@@ -54,6 +54,28 @@ final class SessionTable {
         return slot == NONE ? null : all.get(slot);
     }
 
+    /** As {@link #find} for each. It takes one step for all of them at a time, so that the waits for memory overlap. */
+    @Nullable
+    Session[] findAll(long[] viewers) {
+        for (long viewer : viewers) {
+            prefetchSlot(viewer);
+        }
+        int[] found = new int[viewers.length];
+        for (int i = 0; i < viewers.length; i++) {
+            found[i] = slotOf(viewers[i]);
+        }
+        @Nullable Session[] sessions = new Session[viewers.length];
+        for (int i = 0; i < viewers.length; i++) {
+            if (found[i] != NONE) {
+                Session session = all.get(found[i]);
+                sessions[i] = session;
+                unusedSum += session.viewer + session.toldMs;
+                prefetch(found[i]);
+            }
+        }
+        return sessions;
+    }
+
     /** A view that spares fetching the session's object. There is only one, so it lasts until the next call. */
     SessionRow row(int slot) {
         return cursor.at(cells, slot * CELLS);

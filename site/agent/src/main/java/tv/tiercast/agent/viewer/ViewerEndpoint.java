@@ -15,9 +15,14 @@ public interface ViewerEndpoint {
         return false;
     }
 
-    /** The message as a datagram, to be sent later; null if the viewer speaks in none. */
-    default @Nullable Datagram seal(ToViewer message) {
-        return null;
+    /** Whether the viewer speaks in datagrams, at one address. */
+    default boolean seals() {
+        return false;
+    }
+
+    /** The message as a datagram, if it {@link #seals}. Any thread may call it. */
+    default Datagram seal(ToViewer message) {
+        throw new UnsupportedOperationException();
     }
 
     /** The same way, for a viewer that now holds this ticket. */

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.fleet;
 
+import tv.tiercast.runtime.Crew;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -91,6 +92,11 @@ public final class Degradation {
         @Override
         public long randomLong() {
             return real.randomLong();
+        }
+
+        @Override
+        public Crew crew() {
+            return real.crew();
         }
 
         @Override
