@@ -27,4 +27,9 @@ public interface BurstSender {
      * @param whenSent runs on any thread, once the last has been handed over
      */
     void send(List<Datagram> datagrams, Runnable whenSent);
+
+    /** The same for datagrams that most of their readers may have already. They wait for all other bursts. */
+    default void sendLast(List<Datagram> datagrams) {
+        send(datagrams, () -> {});
+    }
 }

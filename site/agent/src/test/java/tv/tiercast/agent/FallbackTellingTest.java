@@ -67,6 +67,19 @@ class FallbackTellingTest {
         rig.await("a later repeat", 50, () -> first.assignment.getKbps() == LOWEST_KBPS);
     }
 
+    @Test
+    void aLostTellingIsRepeatedSoonThoughNobodyHasConfirmed() {
+        viewers.forEach(viewer -> viewer.deaf = true);
+        rig.setCapacity(1_000);
+        rig.run(20);
+        viewers.forEach(viewer -> viewer.deaf = false);
+
+        rig.await(
+                "the repeat",
+                28,
+                () -> viewers.stream().allMatch(viewer -> viewer.assignment.getKbps() == LOWEST_KBPS));
+    }
+
     private void cutUntilTheOthersHear() {
         rig.setCapacity(1_000);
         rig.await(

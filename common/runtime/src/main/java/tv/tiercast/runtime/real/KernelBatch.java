@@ -1,5 +1,6 @@
 package tv.tiercast.runtime.real;
 
+import com.sun.jna.Platform;
 import static tv.tiercast.runtime.Network.MAX_DATAGRAM_BYTES;
 
 import com.sun.jna.Native;
@@ -15,30 +16,30 @@ import tv.tiercast.runtime.DatagramBatch;
 
 /** Reads and answers datagrams with {@code recvmmsg} and {@code sendmmsg} on 64-bit Linux. Netty's reader makes seven objects for each; this makes none. */
 final class KernelBatch implements DatagramBatch {
-    private static final int MSG_DONTWAIT = 0x40;
-    private static final int AF_INET = 2;
+    static final int MSG_DONTWAIT = 0x40;
+    static final int AF_INET = 2;
     private static final long IPV4_MAPPED = 0xFFFF;
 
     // struct mmsghdr. The memory starts with an array of them for reading, and one for answering.
-    private static final int HEADER_BYTES = 64;
-    private static final int NAME_LENGTH_AT = 8;
-    private static final int VECTOR_POINTER_AT = 16;
-    private static final int VECTOR_LENGTH_AT = 24;
+    static final int HEADER_BYTES = 64;
+    static final int NAME_LENGTH_AT = 8;
+    static final int VECTOR_POINTER_AT = 16;
+    static final int VECTOR_LENGTH_AT = 24;
     private static final int RECEIVED_AT = 56;
 
     // Then each has a slot: its sockaddr_in or sockaddr_in6, an iovec for each way and its bytes. A report fills two
     // cache lines.
-    private static final int PORT_AT = 2;
-    private static final int IPV4_AT = 4;
-    private static final int IPV6_AT = 8;
-    private static final int SCOPE_AT = 24;
-    private static final int NAME_BYTES = 28;
-    private static final int VECTOR_AT = 32;
+    static final int PORT_AT = 2;
+    static final int IPV4_AT = 4;
+    static final int IPV6_AT = 8;
+    static final int SCOPE_AT = 24;
+    static final int NAME_BYTES = 28;
+    static final int VECTOR_AT = 32;
     private static final int REPLY_VECTOR_AT = 48;
-    private static final int DATA_AT = 64;
+    static final int DATA_AT = 64;
     private static final int SLOT_BYTES = DATA_AT + MAX_DATAGRAM_BYTES;
 
-    private static final class BatchCalls {
+    static final class BatchCalls {
         static {
             NativeCalls.bind(BatchCalls.class);
         }
@@ -68,6 +69,15 @@ final class KernelBatch implements DatagramBatch {
                     .putLong(slot(i) + VECTOR_AT, address + slot(i) + DATA_AT)
                     .putLong(slot(i) + VECTOR_AT + Long.BYTES, MAX_DATAGRAM_BYTES)
                     .putLong(slot(i) + REPLY_VECTOR_AT, address + slot(i) + DATA_AT);
+        }
+    }
+
+    /** Whether this system has the calls, which are then bound. */
+    static boolean isAvailable() {
+        try {
+            return Platform.is64Bit() && BatchCalls.sendmmsg(-1, 0, 0, 0) < 0;
+        } catch (LinkageError e) {
+            return false;
         }
     }
 

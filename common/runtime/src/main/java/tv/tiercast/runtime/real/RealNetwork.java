@@ -174,7 +174,7 @@ final class RealNetwork implements Network {
 
     @Override
     public synchronized BurstSender bursts() {
-        if (senders == null && Transport.EPOLL) {
+        if (senders == null && Transport.EPOLL && KernelBatch.isAvailable()) {
             UrgentThreads threads = urgent.get();
             senders =
                     new SenderThreads(Runtime.getRuntime().availableProcessors(), () -> threads.enrol(Urgency.TELLING));

@@ -1,5 +1,7 @@
 package tv.tiercast.runtime.real;
 
+import tv.tiercast.runtime.DatagramPort;
+import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;
@@ -17,11 +19,7 @@ import tv.tiercast.runtime.Network;
 final class SenderThreads implements BurstSender {
     private static final int MOST_THREADS = 4;
 
-    /** About 0.1 ms of sending, which is also all that a thread holds up when it loses its core. */
-    private static final int DATAGRAMS_PER_PARCEL = 24;
-
-    private final ThreadLocal<ByteBuffer> scratch =
-            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(Network.MAX_DATAGRAM_BYTES));
+    private final ThreadLocal<KernelParcel> scratch = ThreadLocal.withInitial(KernelParcel::new);
     private final AtomicLong lastBurst = new AtomicLong();
     private final ThreadPoolExecutor threads;
 
@@ -37,7 +35,7 @@ final class SenderThreads implements BurstSender {
                 new PriorityBlockingQueue<>(),
                 work -> factory.newThread(() -> {
                     first.run();
-                    scratch.get().clear(); // made now, and not in the first cut
+                    KernelParcel unused = scratch.get(); // made now, and not in the first cut
                     work.run();
                 }));
         threads.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy()); // only once stopped
@@ -48,9 +46,17 @@ final class SenderThreads implements BurstSender {
     public void send(List<Datagram> datagrams, Runnable whenSent) {
         if (datagrams.isEmpty()) {
             whenSent.run();
-            return;
+        } else {
+            queue(new Burst(datagrams, datagrams.size() / KernelParcel.MAX_SIZE, whenSent));
         }
-        Burst burst = new Burst(datagrams, whenSent);
+    }
+
+    @Override
+    public void sendLast(List<Datagram> datagrams) {
+        queue(new Burst(datagrams, Integer.MAX_VALUE, () -> {}));
+    }
+
+    private void queue(Burst burst) {
         for (int i = Math.min(threads.getCorePoolSize(), burst.parcels.size()); i > 0; i--) {
             threads.execute(burst);
         }
@@ -67,9 +73,11 @@ final class SenderThreads implements BurstSender {
         private final AtomicInteger sent = new AtomicInteger();
         private final List<List<Datagram>> parcels;
         private final Runnable whenSent;
+        private final int rank;
 
-        Burst(List<Datagram> datagrams, Runnable whenSent) {
-            this.parcels = Lists.partition(datagrams, DATAGRAMS_PER_PARCEL);
+        Burst(List<Datagram> datagrams, int rank, Runnable whenSent) {
+            this.rank = rank;
+            this.parcels = Lists.partition(datagrams, KernelParcel.MAX_SIZE);
             this.whenSent = whenSent;
         }
 
@@ -79,10 +87,7 @@ final class SenderThreads implements BurstSender {
             if (next >= parcels.size()) {
                 return;
             }
-            ByteBuffer buffer = scratch.get();
-            for (Datagram datagram : parcels.get(next)) {
-                ((RealDatagramPort) datagram.from()).shared().send(datagram, buffer);
-            }
+            send(new ArrayList<>(parcels.get(next)));
             if (sent.incrementAndGet() == parcels.size()) {
                 whenSent.run();
             } else if (taken.get() < parcels.size()) {
@@ -90,11 +95,21 @@ final class SenderThreads implements BurstSender {
             }
         }
 
+        /** A port that listens on every address answers from a socket for each. */
+        private void send(List<Datagram> parcel) {
+            int first = 0;
+            for (int end = 1; end <= parcel.size(); end++) {
+                DatagramPort from = parcel.get(first).from();
+                if (end == parcel.size() || !parcel.get(end).from().equals(from)) {
+                    ((RealDatagramPort) from).shared().send(parcel.subList(first, end), scratch.get());
+                    first = end;
+                }
+            }
+        }
+
         @Override
         public int compareTo(Burst other) {
-            return parcels.size() != other.parcels.size()
-                    ? Integer.compare(parcels.size(), other.parcels.size())
-                    : Long.compare(order, other.order);
+            return rank != other.rank ? Integer.compare(rank, other.rank) : Long.compare(order, other.order);
         }
     }
 }

@@ -1,5 +1,7 @@
 package tv.tiercast.runtime.real;
 
+import io.netty.channel.unix.FileDescriptor;
+import java.util.List;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
@@ -12,8 +14,6 @@ import tv.tiercast.runtime.BurstSender.Datagram;
 
 /** A UDP port's socket as threads other than its loop's may write to it. The kernel lets them all send at once. */
 final class SharedSocket {
-    private static final Logger LOG = LoggerFactory.getLogger(SharedSocket.class);
-
     private final Channel channel;
     private final RealLoop loop;
 
@@ -25,26 +25,18 @@ final class SharedSocket {
         this.loop = loop;
     }
 
-    /** @param scratch a direct buffer of the calling thread's */
-    void send(Datagram datagram, ByteBuffer scratch) {
-        Socket socket = (Socket) ((UnixChannel) channel).fd();
-        int length = datagram.bytes().length;
-        scratch.put(0, datagram.bytes());
+    /** Takes no more datagrams than fit in the parcel, which is the calling thread's. */
+    void send(List<Datagram> datagrams, KernelParcel parcel) {
+        FileDescriptor socket = ((UnixChannel) channel).fd();
         long stamp = closing.readLock();
         try {
-            if (socket.isOpen()
-                    && !loop.stopped()
-                    && socket.sendTo(
-                                    scratch,
-                                    0,
-                                    length,
-                                    datagram.to().getAddress(),
-                                    datagram.to().getPort())
-                            < length) {
-                loop.execute(datagram::sendInTurn); // the kernel's buffer is full, and the port has a queue for that
+            for (int next = 0; next < datagrams.size() && socket.isOpen() && !loop.stopped(); ) {
+                next += parcel.send(socket.intValue(), datagrams.subList(next, datagrams.size()));
+                if (next < datagrams.size()) {
+                    // The kernel's buffer may be full, and the port has a queue for that.
+                    loop.execute(datagrams.get(next++)::sendInTurn);
+                }
             }
-        } catch (IOException e) {
-            LOG.debug("A datagram was lost", e);
         } finally {
             closing.unlockRead(stamp);
         }

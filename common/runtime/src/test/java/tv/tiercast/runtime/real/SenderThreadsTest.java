@@ -74,6 +74,41 @@ class SenderThreadsTest {
     }
 
     @Test
+    void aRepeatWaitsForEveryOtherBurst() throws Exception {
+        SenderThreads one = new SenderThreads(1, () -> {});
+        CompletableFuture<Void> busy = new CompletableFuture<>();
+        one.send(burst(1, 1), busy::join);
+        one.sendLast(burst(2, 2));
+        one.send(burst(3, 70), () -> {});
+        busy.complete(null);
+
+        for (int others = 0; others < 69; others++) {
+            assertThat(heard.take().value).isNotEqualTo(2);
+        }
+        assertThat(heard.take().value).isEqualTo(2);
+        one.stop();
+    }
+
+    @Test
+    void aBurstMayMixPortsAndGoesOnPastADatagramThatCannotBeSent() throws Exception {
+        DatagramPort other = platform.network().bind(Address.loopback(0), loop, (from, data, length) -> {});
+        InetSocketAddress nowhere = new InetSocketAddress(viewer.getAddress(), 0);
+
+        platform.network()
+                .bursts()
+                .send(
+                        List.of(
+                                new Datagram(port, nowhere, new byte[] {1}),
+                                new Datagram(port, viewer, new byte[] {2}),
+                                new Datagram(other, viewer, new byte[] {3})),
+                        () -> {});
+
+        assertThat(List.of(heard.take(), heard.take()))
+                .containsExactly(
+                        new Heard(port.address().port(), 2, 1), new Heard(other.address().port(), 3, 1));
+    }
+
+    @Test
     void aClosedPortSendsNothing() throws Exception {
         port.close();
         CompletableFuture.runAsync(() -> {}, loop).join();

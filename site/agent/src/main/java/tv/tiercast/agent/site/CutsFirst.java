@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import tv.tiercast.runtime.BurstSender;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -11,17 +12,21 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.Loop;
 
 /**
- * Keeps a lane free while the forwarder saves cuts, so that their viewers are told as soon as it has. Chores and planning
- * wait for that. See journal/cuts-first.md.
+ * Keeps a lane free while the forwarder saves cuts, so that their viewers are told as soon as it has, and keeps its core free
+ * while they are told. Chores and planning wait for that. See journal/cuts-first.md.
  */
 public final class CutsFirst {
     /** After this long they go on, so that a slow disk or an endless run of cuts does not stop them. */
-    private static final long PATIENCE_MS = 25;
+    private static final long PATIENCE_MS = 50;
+
+    /** Counts as a site with a cut while any burst is being sent. */
+    private static final int SENDERS = -1;
 
     private final Loop loop;
     private final IntSet cutting = new IntOpenHashSet();
     private final List<Runnable> putOff = new ArrayList<>();
     private Loop.@Nullable Timer patience;
+    private int bursts;
 
     public CutsFirst(Loop loop) {
         this.loop = loop;
@@ -35,6 +40,25 @@ public final class CutsFirst {
         } else if (cutting.remove(site) && cutting.isEmpty()) {
             release();
         }
+    }
+
+    /** The same sender, whose bursts hold the lane. */
+    public BurstSender holdingFor(BurstSender sender) {
+        return new BurstSender() {
+            @Override
+            public void send(List<Datagram> datagrams, Runnable whenSent) {
+                note(SENDERS, ++bursts > 0);
+                sender.send(datagrams, () -> {
+                    whenSent.run();
+                    loop.execute(() -> note(SENDERS, --bursts > 0));
+                });
+            }
+
+            @Override
+            public void sendLast(List<Datagram> datagrams) {
+                sender.sendLast(datagrams);
+            }
+        };
     }
 
     public boolean holdsLane() {

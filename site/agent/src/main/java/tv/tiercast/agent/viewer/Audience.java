@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import com.google.common.primitives.Longs;
 import static tv.tiercast.agent.viewer.AssignmentAnnouncer.MOST_UNTOLD;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -244,7 +245,7 @@ public final class Audience {
     /** When there is next something to tell or ask, if no event comes first. */
     public long nextChoreMs() {
         return queue.isIdle() && briefs.isIdle() && passedReports.isIdle()
-                ? Math.min(announcer.nextDueMs(), standbyAnnouncer.nextDueMs())
+                ? Longs.min(announcer.nextDueMs(), standbyAnnouncer.nextDueMs(), fallback.nextDueMs())
                 : 0;
     }
 

@@ -4,9 +4,10 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.runtime.BurstSender;
 
-/** Tells a site's viewers of its own fallback in one burst. The {@link AssignmentAnnouncer} sees to those that this misses. */
+/** Tells a site's viewers of its own cut in one burst, and once more. The {@link AssignmentAnnouncer} sees to those that this misses. */
 final class FallbackTelling {
-    private static final long PATIENCE_MS = Long.getLong("patience", 30);
+    /** Confirmations may be slow, or lost in a full socket, so after this long all that have not confirmed are told again. */
+    private static final long PATIENCE_MS = 30;
 
     private final Sessions sessions;
     private final AssignmentAnnouncer announcer;
@@ -42,14 +43,20 @@ final class FallbackTelling {
         return told;
     }
 
+    long nextDueMs() {
+        return told == null ? Long.MAX_VALUE : 0;
+    }
+
     void advance(long nowMs) {
         if (told == null) {
             return;
         }
-        if (!told.areSent()) {
-            toldMs = nowMs;
+        toldMs = told.areSent() ? toldMs : nowMs;
+        boolean stragglers = nowMs > toldMs && told.haveOnlyStragglers();
+        if (!stragglers) {
             announcer.onBehind(nowMs);
-        } else if (nowMs > toldMs && (told.haveOnlyStragglers() || nowMs - toldMs >= PATIENCE_MS)) {
+        }
+        if (stragglers || nowMs - toldMs >= PATIENCE_MS) {
             told.repeat();
             told = null;
         }

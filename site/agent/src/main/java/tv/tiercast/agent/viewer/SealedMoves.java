@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,9 +16,6 @@ import tv.tiercast.runtime.CutStage;
 final class SealedMoves {
     /** When all but one in so many have confirmed, the others' datagrams were more likely lost than slow. */
     private static final int STRAGGLERS_ONE_IN = 10;
-
-    /** The senders begin with these while the lane finds the next. */
-    static final int MOVES_PER_BURST = 512;
 
     /** Other threads read the endpoint and the assignment, which never change. */
     private record Move(Session session, ViewerEndpoint to, Assignment assignment) {
@@ -43,32 +41,19 @@ final class SealedMoves {
             }
         };
 
-        int[] slots = new int[MOVES_PER_BURST];
-        for (int slot = 0; slot < delivered.size(); ) {
-            int count = 0;
-            for (; slot < delivered.size() && count < slots.length; slot++) {
-                if (delivered.number(slot) == number) {
-                    slots[count++] = slot;
-                }
-            }
-            List<Move> burst = movesOf(delivered, slots, count, sessions);
+        sessions.forEachMoved(delivered, number, (slots, found) -> {
+            List<Move> burst = movesOf(delivered, slots, found, sessions);
             unconfirmed.addAll(burst);
             burstsUnsent.incrementAndGet();
-            send(burst, onSent);
-        }
+            sender.send(Lists.transform(burst, Move::seal), onSent);
+        });
         moved = unconfirmed.size();
         onSent.run();
     }
 
-    private List<Move> movesOf(Ledger ledger, int[] slots, int count, Sessions sessions) {
-        long[] viewers = new long[count];
-        for (int i = 0; i < count; i++) {
-            viewers[i] = ledger.viewer(slots[i]);
-        }
-        Session[] found = sessions.table.findAll(viewers);
-
-        List<Move> moves = new ArrayList<>(count);
-        for (int i = 0; i < count; i++) {
+    private List<Move> movesOf(Ledger ledger, int[] slots, @Nullable Session[] found, Sessions sessions) {
+        List<Move> moves = new ArrayList<>(slots.length);
+        for (int i = 0; i < slots.length; i++) {
             Session session = found[i];
             ViewerEndpoint to = session == null ? null : session.endpoint();
             // The announcer tells the others, without filling the port.
@@ -91,10 +76,6 @@ final class SealedMoves {
                 .build();
     }
 
-    private void send(List<Move> moves, Runnable whenSent) {
-        sender.send(Lists.transform(moves, Move::seal), whenSent);
-    }
-
     boolean areSent() {
         return burstsUnsent.get() == 0;
     }
@@ -115,6 +96,6 @@ final class SealedMoves {
 
     /** Tells those again who had not confirmed at {@link #haveOnlyStragglers}. */
     void repeat() {
-        send(List.copyOf(unconfirmed), () -> {});
+        sender.sendLast(Lists.transform(List.copyOf(unconfirmed), Move::seal));
     }
 }

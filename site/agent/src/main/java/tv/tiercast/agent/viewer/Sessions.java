@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.function.BiConsumer;
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -29,6 +31,8 @@ final class Sessions {
 
     /** The promise's 260 s, and the coarseness of the running clock. */
     static final long SILENCE_MS = 261_500;
+
+    static final int FETCHED_AT_ONCE = 512;
 
     final SessionTable table = new SessionTable();
     final ExpiredViewers expired = new ExpiredViewers();
@@ -247,10 +251,12 @@ final class Sessions {
             records.forEach(record -> startHoldDowns(ledger, record, nowMs));
         }
         for (SiteRecord record : records) {
-            for (int slot = 0; record.hasCohorts() && slot < ledger.size(); slot++) {
-                if (ledger.number(slot) == record.getVersion()) {
-                    place(ledger, slot, false, fromDisk, nowMs);
-                }
+            if (record.hasCohorts()) {
+                forEachMoved(ledger, record.getVersion(), (slots, found) -> {
+                    for (int slot : slots) {
+                        place(ledger, slot, false, fromDisk, nowMs);
+                    }
+                });
             }
             for (Renewal renewal : record.getRenewalsList()) {
                 noteTicket(ledger, ledger.slotOf(renewal.getViewer()));
@@ -279,6 +285,27 @@ final class Sessions {
             }
         }
         hiddenKbps.clear();
+    }
+
+    /**
+     * Gives the slots that the record of this number has placed, a few hundred at a time, with their sessions. Those have been
+     * fetched together, which is several times as quick as one by one.
+     */
+    void forEachMoved(Ledger ledger, long number, BiConsumer<int[], @Nullable Session[]> some) {
+        int[] slots = new int[FETCHED_AT_ONCE];
+        for (int slot = 0; slot < ledger.size(); ) {
+            int count = 0;
+            for (; slot < ledger.size() && count < slots.length; slot++) {
+                if (ledger.number(slot) == number) {
+                    slots[count++] = slot;
+                }
+            }
+            long[] viewers = new long[count];
+            for (int i = 0; i < count; i++) {
+                viewers[i] = ledger.viewer(slots[i]);
+            }
+            some.accept(Arrays.copyOf(slots, count), table.findAll(viewers));
+        }
     }
 
     /** A move down for a viewer's link or line counts even if a later record of the same install hides it. */

@@ -25,17 +25,15 @@ class SealedMovesTest {
     private int sealed;
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, SealedMoves.MOVES_PER_BURST, 2 * SealedMoves.MOVES_PER_BURST + 1})
-    void everyMoveIsSentOnceAndEachBurstLeavesBeforeTheNextIsSealed(int viewers) {
-        Ledger ledger = ledgerOf(viewers);
-        SealedMoves moves = new SealedMoves(ledger, ledger, sessions);
+    @ValueSource(ints = {0, 1, Sessions.FETCHED_AT_ONCE, 2 * Sessions.FETCHED_AT_ONCE + 1})
+    void everyMoveIsSentOnceAndOnlyTheSenderSealsIt(int viewers) {
         List<Long> told = new ArrayList<>();
         List<Runnable> underWay = new ArrayList<>();
 
-        moves.send((burst, whenSent) -> {
-            burst.forEach(datagram -> told.add(Longs.fromByteArray(datagram.bytes())));
-            assertThat(burst).hasSizeLessThanOrEqualTo(SealedMoves.MOVES_PER_BURST);
+        SealedMoves moves = new SealedMoves(ledgerOf(viewers), 1, sessions, (burst, whenSent) -> {
             assertThat(told).hasSize(sealed);
+            burst.forEach(datagram -> told.add(Longs.fromByteArray(datagram.bytes())));
+            assertThat(burst).hasSizeLessThanOrEqualTo(Sessions.FETCHED_AT_ONCE);
             underWay.add(whenSent);
         });
 
@@ -54,8 +52,7 @@ class SealedMovesTest {
         sessions.heard(sessions.findOrAdd(2));
         List<Long> told = new ArrayList<>();
 
-        new SealedMoves(ledger, ledger, sessions)
-                .send((burst, whenSent) -> burst.forEach(datagram -> told.add(Longs.fromByteArray(datagram.bytes()))));
+        new SealedMoves(ledger, 1, sessions, (burst, whenSent) -> burst.forEach(datagram -> told.add(Longs.fromByteArray(datagram.bytes()))));
 
         assertThat(told).containsExactly(2L);
     }
@@ -83,6 +80,11 @@ class SealedMovesTest {
         @Override
         public void send(ToViewer message) {
             throw new AssertionError("viewer " + viewer + " was told outside a burst");
+        }
+
+        @Override
+        public boolean seals() {
+            return true;
         }
 
         @Override
