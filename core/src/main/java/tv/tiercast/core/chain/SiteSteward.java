@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Tenure.Outcome;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;

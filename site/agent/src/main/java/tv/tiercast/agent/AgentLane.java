@@ -1,7 +1,5 @@
 package tv.tiercast.agent;
 
-import tv.tiercast.agent.site.CutRounds;
-import tv.tiercast.runtime.Crew;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Collections2;
@@ -21,6 +19,7 @@ import tv.tiercast.agent.link.ForwarderLink;
 import tv.tiercast.agent.link.Pulse;
 import tv.tiercast.agent.link.SiteClock;
 import tv.tiercast.agent.site.AgentSite;
+import tv.tiercast.agent.site.CutRounds;
 import tv.tiercast.agent.site.CutsFirst;
 import tv.tiercast.agent.site.GuardedSite;
 import tv.tiercast.agent.site.LaneServices;
@@ -38,6 +37,7 @@ import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Allowance;
+import tv.tiercast.runtime.Crew;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteLogLines;
@@ -213,7 +213,8 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     private void start(Loop counting, LaneSettings settings, AgentSettings agent) {
         Address advertised = settings.advertise() != null ? settings.advertise() : door.address();
-        ViewerLane viewers = new ViewerLane(ladders, door, cuts.holdingFor(platform.network().bursts()), clock::sleptUntilMs);
+        ViewerLane viewers =
+                new ViewerLane(ladders, door, cuts.holdingFor(platform.network().bursts()), clock::sleptUntilMs);
         Allowance takeovers = new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0);
         SiteLogLines log = new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop);
         PlanningTurns turns =

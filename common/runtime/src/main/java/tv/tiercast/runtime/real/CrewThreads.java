@@ -1,5 +1,7 @@
 package tv.tiercast.runtime.real;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -59,7 +61,7 @@ final class CrewThreads implements Crew {
         try {
             Uninterruptibles.getUninterruptibly(aside);
         } catch (ExecutionException e) {
-            Throwables.throwIfUnchecked(e.getCause());
+            Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
             throw new IllegalStateException(e);
         }
     }

@@ -1,9 +1,9 @@
 package tv.tiercast.runtime.real;
 
-import com.sun.jna.Platform;
 import static tv.tiercast.runtime.Network.MAX_DATAGRAM_BYTES;
 
 import com.sun.jna.Native;
+import com.sun.jna.Platform;
 import com.sun.jna.Pointer;
 import io.netty.channel.unix.Socket;
 import java.net.Inet6Address;

@@ -28,8 +28,9 @@ final class KernelParcel {
 
     private static final int AF_INET6 = 10;
 
-    private final ByteBuffer memory =
-            ByteBuffer.allocateDirect(slot(MAX_SIZE + 1)).alignedSlice(HEADER_BYTES).order(ByteOrder.nativeOrder());
+    private final ByteBuffer memory = ByteBuffer.allocateDirect(slot(MAX_SIZE + 1))
+            .alignedSlice(HEADER_BYTES)
+            .order(ByteOrder.nativeOrder());
     private final ByteBuffer bigEndian = memory.duplicate();
     private final long address = KernelBatch.addressOf(memory);
 

@@ -1,6 +1,5 @@
 package tv.tiercast.runtime.real;
 
-import tv.tiercast.runtime.Crew;
 import com.google.common.base.Suppliers;
 import io.netty.channel.DefaultChannelId;
 import io.netty.handler.ssl.OpenSsl;
@@ -17,6 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.runtime.Crew;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.LiveFiles;
 import tv.tiercast.runtime.Network;

@@ -1,10 +1,8 @@
 package tv.tiercast.runtime.real;
 
-import tv.tiercast.runtime.DatagramPort;
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -13,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import tv.tiercast.runtime.BurstSender;
-import tv.tiercast.runtime.Network;
+import tv.tiercast.runtime.DatagramPort;
 
 /** Shares bursts out among a few threads, since nearly all of a datagram's cost is the kernel's, on the sender's core. */
 final class SenderThreads implements BurstSender {

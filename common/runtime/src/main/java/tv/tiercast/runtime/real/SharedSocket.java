@@ -1,15 +1,10 @@
 package tv.tiercast.runtime.real;
 
-import io.netty.channel.unix.FileDescriptor;
-import java.util.List;
 import io.netty.channel.Channel;
-import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
-import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.locks.StampedLock;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.BurstSender.Datagram;
 
 /** A UDP port's socket as threads other than its loop's may write to it. The kernel lets them all send at once. */

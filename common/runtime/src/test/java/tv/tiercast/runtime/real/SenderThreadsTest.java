@@ -105,7 +105,8 @@ class SenderThreadsTest {
 
         assertThat(List.of(heard.take(), heard.take()))
                 .containsExactly(
-                        new Heard(port.address().port(), 2, 1), new Heard(other.address().port(), 3, 1));
+                        new Heard(port.address().port(), 2, 1),
+                        new Heard(other.address().port(), 3, 1));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.runtime.BurstSender;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -9,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.runtime.BurstSender;
 import tv.tiercast.runtime.Loop;
 
 /**

@@ -1,7 +1,7 @@
 package tv.tiercast.agent.site;
 
-import java.util.concurrent.atomic.AtomicReference;
-import tv.tiercast.runtime.Crew;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
@@ -9,6 +9,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.standby.Applied;
+import tv.tiercast.runtime.Crew;
 
 /**
  * Keeps one site's bad state from stopping the agent, and with it every other site. A site that throws is dropped, and
@@ -59,23 +60,17 @@ public final class GuardedSite {
 
     /** Plans a cut that is due on any thread, and then makes it on the lane. */
     Crew.Job cut() {
-        AtomicReference<Runnable> draft = new AtomicReference<>(() -> {});
-        AtomicReference<RuntimeException> error = new AtomicReference<>();
-        run(running -> draft.set(running.records.draftCut()));
+        List<Runnable> draft = new ArrayList<>(1);
+        run(running -> draft.add(running.records.draftCut()));
         return new Crew.Job(
                 () -> {
                     try {
-                        draft.get().run();
-                    } catch (RuntimeException e) {
-                        error.set(e);
+                        draft.forEach(Runnable::run);
+                    } catch (RuntimeException metAgainOnTheLane) {
+                        // Without a draft the site plans the cut itself, and then fails under guard.
                     }
                 },
-                () -> {
-                    if (error.get() != null) {
-                        startAfresh(error.get());
-                    }
-                    run(running -> running.records.cut());
-                });
+                () -> run(running -> running.records.cut()));
     }
 
     public void advance(long nowMs) {

@@ -1,6 +1,5 @@
 package tv.tiercast.agent.site;
 
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.link.ForwarderFitness;
 import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.core.chain.SiteSteward;

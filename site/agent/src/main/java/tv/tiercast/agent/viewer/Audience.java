@@ -1,8 +1,8 @@
 package tv.tiercast.agent.viewer;
 
-import com.google.common.primitives.Longs;
 import static tv.tiercast.agent.viewer.AssignmentAnnouncer.MOST_UNTOLD;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;

@@ -5,7 +5,6 @@ import com.google.common.primitives.Ints;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.datagram.Datagrams;

@@ -1,10 +1,10 @@
 package tv.tiercast.agent.viewer;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.ToViewer;

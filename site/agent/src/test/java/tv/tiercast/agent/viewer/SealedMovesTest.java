@@ -52,7 +52,11 @@ class SealedMovesTest {
         sessions.heard(sessions.findOrAdd(2));
         List<Long> told = new ArrayList<>();
 
-        new SealedMoves(ledger, 1, sessions, (burst, whenSent) -> burst.forEach(datagram -> told.add(Longs.fromByteArray(datagram.bytes()))));
+        new SealedMoves(
+                ledger,
+                1,
+                sessions,
+                (burst, whenSent) -> burst.forEach(datagram -> told.add(Longs.fromByteArray(datagram.bytes()))));
 
         assertThat(told).containsExactly(2L);
     }

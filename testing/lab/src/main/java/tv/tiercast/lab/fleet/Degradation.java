@@ -1,11 +1,11 @@
 package tv.tiercast.lab.fleet;
 
-import tv.tiercast.runtime.Crew;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import tv.tiercast.runtime.Crew;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.DiskFile;
 import tv.tiercast.runtime.Loop;
