@@ -130,6 +130,7 @@ Read these first. They shaped the product most.
 - [full-switch](full-switch.md): A cut always gets through a driven switch.
 - [measured-upstream-loss](measured-upstream-loss.md): The forwarder counts each group's loss, in place of a vote among viewers.
 - [inferring-a-reading](inferring-a-reading.md): Loss that several channels share becomes a link reading, on trial.
+- [judging-a-trial-cut](judging-a-trial-cut.md): A cut stays on trial while it stands, and one in doubt goes deeper.
 - [flow-notes](flow-notes.md): What a bridge remembers for the next forwarder, and for `--rejoin`.
 - [leave-time](leave-time.md): How long a left group costs its rate, and how a challenge proves fast leave.
 - [one-igmp-host](one-igmp-host.md): The forwarder speaks IGMP for drivers too, with the code that serves the bridge.
@@ -219,6 +220,7 @@ Read these first. They shaped the product most.
 - [unread-reports](unread-reports.md): The checker learns of dropped reports from the kernel's counters, viewer by viewer.
 - [checking-the-fallback](checking-the-fallback.md): How a lawful fallback is told from a broken promise, and the faults that this found.
 - [independent-check](independent-check.md): A second check was written from the manual alone.
+- [independent-check-in-takeovers](independent-check-in-takeovers.md): Its viewers departed from the protocol in three ways, which made takeovers look slow.
 - [outside-check-fallbacks](outside-check-fallbacks.md): That check plays fallbacks, overrides and restores too, and measures starvation.
 - [outside-check-of-failovers](outside-check-of-failovers.md): That check was extended to standbys, double faults and raises.
 - [taking-back-excuses](taking-back-excuses.md): The checkers' false alarms, and which allowances went.

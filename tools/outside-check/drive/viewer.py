@@ -23,6 +23,7 @@ class Viewer:
         self._send_to, self._later, self._recorder, self._random = send, later, recorder, random
         self.clock = self.channel = self._held = self._nonce = self._greeted = self._last_id = self._offset = 0
         self.open, self._settled, self._newest = {}, [], 0
+        self._asked = 0, 0, None  # the arguments of the newest request
         self._told = 0, 0.0  # a site time in ms, and a moment by which it had come
         self.asleep = 0.0  # since when
         self._checks_in, self._at_stand_in = person["checks_in"], False
@@ -51,6 +52,7 @@ class Viewer:
     def request(self, channel, age_s, kbps):
         self._last_id = max(self._last_id + 1, int((now() + self._offset) * 1e6))
         key = self._newest = self.clock ^ self._last_id
+        self._asked = channel, age_s, kbps
         body = fixed64(1, self.clock) + number(2, self._last_id) + number(3, channel) + nested(4, self.device.encode())
         self.open[key] = nested(5, body + (nested(5, self._measurement(age_s, kbps)) if kbps else b""))
         self._recorder.add("request", viewer=self.id, key=key, channel=channel, port=self.agent_port)
@@ -100,8 +102,8 @@ class Viewer:
                 self._settled = self._settled[-11:] + [(answer[2], answer[1] ^ answer[2], body)]
                 if newest:
                     self.open.clear()  # older ones need no more retries
-                if newest and (answer[3], answer[4]) == (network.PENDING, network.AGENT_CHANGED):
-                    self.request(0, 0, None)  # a leave that the new agent cannot trace is made anew
+                if newest and answer[4] == network.AGENT_CHANGED:
+                    self.request(*self._asked)
 
     def _follow(self, redirect):
         port = self._known_agents[redirect[1]]  # it sends nowhere else
@@ -127,8 +129,8 @@ class Viewer:
         self.agent_port, self._nonce = port, 0
         self.greet()
 
-    def _check_in(self, port: int, nonce: int) -> None:
-        body = nested(7, nested(1, self._claims) + fixed64(2, nonce) + number(3, self._site_ms(now())))
+    def _check_in(self, port: int, nonce: int, waiting: bool) -> None:
+        body = nested(7, nested(1, self._claims) + fixed64(2, nonce) + number(3, self._site_ms(now())) + number(4, waiting))
         if not self.asleep:
             self._send_to(port, wire.seal(self.site, self.id, fixed64(1, self.clock) + body, self._secret))
 
@@ -137,7 +139,7 @@ class Viewer:
             self._send_to(self.agent_port, datagram)
 
     def _welcomed(self, welcome, arrived):
-        if welcome[2] != self.clock:
+        if is_new := welcome[2] != self.clock:
             self._last_id = 0
             for made_us, key, body in self._settled[-3:]:  # again, just when their times look right on the new clock
                 if (wait_s := made_us / 1e6 - welcome[3] / 1000) > 0:
@@ -147,6 +149,9 @@ class Viewer:
         if self._checks_in and welcome[10]:
             self._epoch = welcome[10]
         self._recorder.add("welcome", viewer=self.id, clock=self.clock, lag=arrived - self._greeted, now_ms=welcome[3])
+        if is_new:
+            for key in self.open:
+                self._retry(key, 0.03, now())
 
     def _repeat(self, key: int, body: bytes) -> None:
         self._recorder.add("repeat", viewer=self.id, key=key)
@@ -157,16 +162,17 @@ class Viewer:
             body = nested(3, nested(1, self._claims) + fixed64(2, nonce))
             self._send(wire.seal(self.site, self.id, body, self._secret))
             if now() - self._greeted > 0.1:
-                self._standby.ask()
+                self._standby.ask(bool(self.open))
             self._later(
                 wait_s * self._random.uniform(1, 1.5), self._repeat_hello, nonce, _longer(wait_s, self._greeted)
             )
 
-    def _retry(self, key, wait_s, since):
-        if key in self.open:
-            self._later(wait_s, self._retry, key, _longer(wait_s, since), since)
+    def _retry(self, key, wait_s, since, clock=None):
+        """The pauses start afresh under a new clock, which ends those that began under `clock`."""
+        if key in self.open and clock in (None, self.clock):
+            self._later(wait_s, self._retry, key, _longer(wait_s, since), since, self.clock)
             if wait_s > 0.2:  # it has waited 0.21 s
-                self._standby.ask()
+                self._standby.ask(bool(self.open))
             return self._say(self.open[key])
         return None
 
