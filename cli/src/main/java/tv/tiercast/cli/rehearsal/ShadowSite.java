@@ -63,6 +63,7 @@ public final class ShadowSite implements LinkHandler {
     private static final int REQUESTS_PER_CUT = 4;
 
     private final CompletableFuture<Integer> finished = new CompletableFuture<>();
+    private final SpareTime spare = new SpareTime(SpareTime::threadsWaitNanos);
     private final Loop loop;
     private final ShadowController controller;
     private final ShadowViewers viewers;
@@ -73,6 +74,7 @@ public final class ShadowSite implements LinkHandler {
     private int operatorCutsMade;
     private int depth;
     private long steppedMs;
+    private long restsUntilMs;
     private long readingKbps = ShadowController.BUDGET_KBPS;
 
     private ShadowSite(Function<Identity.Role, Platform> parts, int cuts) {
@@ -129,7 +131,7 @@ public final class ShadowSite implements LinkHandler {
         }
         boolean inRound = depth > 0 && depth < CUTS_PER_ROUND;
 
-        if (!controller.isInStep() || monitor.link() == null) {
+        if (nowMs < restsUntilMs || !controller.isInStep() || monitor.link() == null) {
             return;
         }
         viewers.joinMore();
@@ -138,6 +140,7 @@ public final class ShadowSite implements LinkHandler {
                 read(ShadowController.BUDGET_KBPS);
                 controller.liftCut();
                 depth = 0;
+                restsUntilMs = nowMs + spare.restMs();
             }
         } else if (inRound) {
             cutLink(readingKbps);
