@@ -35,7 +35,10 @@ The lane was the queue: a site waited 20 ms to be planned, and then 55 ms for it
 
 | p99 until viewers hold it, for the three cuts, ms | Before | After |
 |---|---|---|
-RESULTS
+| 50 sites | 113, 78, 81 | 51, 70, 60 |
+| The same after [the quicker start](serving-first.md), so in processes 17 s younger | | 106, 85, 93 |
+| The last uplink fits | 54 | 37; 61 when younger |
+| 75 sites that lose 2% of their datagrams, after the quicker start | 518, 391, 475 | 145, 113, 103 |
 
 The repeat by itself, on three cores: the slowest viewer of each cut took 477, 534 and 444 ms without it, and 141, 163 and 104 with it, at the lab's usual loss of 0.2%.
 It costs a real network only the lost datagrams. In the lab one thread plays all viewers and confirms some 300 ms late, so there it doubles the datagrams: the lab's lag at p99 went from 463 to 576 ms.
@@ -52,4 +55,5 @@ Most of the half second that requests seemed to wait is the lab's: its one threa
 
 - We meant to prepare the datagrams on the crew as well. Finding a viewer was most of the cost, and moving its session needs the same memory, so doing both at once was simpler and cheaper.
 - At first repeats had the rank of their size, and so overtook other sites' first tellings.
-- Two runs under `perf` at 5,000 samples a second collapsed, with cuts of 300 to 500 ms and unread reports. We did not run the old build under the same load, and a run without `perf` had one cut of 304 ms. Once the governor takes real time away, the storm shares its cores with every compiler.
+- We trusted `perf`, which at 5,000 samples a second took one of three cores. The old build bore that, with cuts of 84 to 141 ms. Two runs of the new one fell behind, with cuts of up to 540 ms, unread reports and one `priority` finding.
+  On a full machine the repeats and their confirmations probably make things worse, which we did not separate. One run on four cores, with the quick compiler alone, had a cut of 304 ms while its heaps were growing.
