@@ -35,21 +35,30 @@ The lane was the queue: a site waited 20 ms to be planned, and then 55 ms for it
 
 | p99 until viewers hold it, for the three cuts, ms | Before | After |
 |---|---|---|
-| 50 sites | 113, 78, 81 | 51, 70, 60 |
-| The same after [the quicker start](serving-first.md), so in processes 17 s younger | | 106, 85, 93 |
-| The last uplink fits | 54 | 37; 61 when younger |
-| 75 sites that lose 2% of their datagrams, after the quicker start | 518, 391, 475 | 145, 113, 103 |
+| 50 sites, in processes that are 45 s old at the first cut | 113, 78, 81; 105, 90, 68 | 51, 70, 60; 55, 99, 58 |
+| The same with the forwarder's default of two threads | | 67, 45, 50 |
+| In processes some 17 s younger, as [the quicker start](serving-first.md) allows | | 106, 85, 93; 91, 131, 61 |
+| The last uplink fits, in a run's worst cut | 54; 54 | 37; 99. Younger: 61; 131 |
+| 75 sites that lose 2% of their datagrams; the new build is younger | 518, 391, 475 | 145, 113, 103 |
+
+Semicolons divide runs. In the cut of 99 ms the nodes' own stages had told everybody by 59 ms, and the lab saw the deliveries late, probably because real-time senders held every core. The cut of 131 looks alike.
+The lab had held a forwarder to as many threads as its agent has lanes. Across machines it now leaves the default.
 
 The repeat by itself, on three cores: the slowest viewer of each cut took 477, 534 and 444 ms without it, and 141, 163 and 104 with it, at the lab's usual loss of 0.2%.
 It costs a real network only the lost datagrams. In the lab one thread plays all viewers and confirms some 300 ms late, so there it doubles the datagrams: the lab's lag at p99 went from 463 to 576 ms.
 
+**It also doubles the lab's confirmations, and the agent's socket then dropped datagrams where the old build's dropped none:** 9,340 at 75 sites, and 266 in one of five runs at 50. `rmem_max` was 4 MiB, a quarter of what the manual asks for.
+A repeat that asks for no confirmation would end that, but needs a new field that released clients would ignore.
+
+[Sending the repeats from ordinary threads](unlanded/ordinary-repeats.patch) gave 64, 64, 45 and, younger, 101, 71, 62 at 50 sites, with no late dating. At 75 lossy sites it gave 194, 238 and 161 and dropped 42,000 datagrams, so it lost.
+
 ## What stands in the way
 
-**The goals of 50 ms at p99, and 12 ms for the last uplink, are missed.** The storm now keeps all four cores busy. Until the last uplink fits, the owner, the forwarder and the standby compute for about 100 ms, so 25 ms is the least with today's work.
+**The goals are missed: 50 ms at p99, 100 at 2% loss, and 12 for the last uplink.** The storm now keeps all four cores busy. Until the last uplink fits, the owner, the forwarder and the standby compute for about 100 ms, so 25 ms is the least with today's work.
 The forwarder's third of that is on one thread, and shows as *sync*, since its answers queue behind its reading. Telling takes another 80 ms of CPU, of which 50 are the kernel's.
 More threads cannot help. What is left is less work: a cheaper form of the rules, which are parsed and applied four times, and a multicast datagram for each cohort, which we did not build.
 
-Most of the half second that requests seemed to wait is the lab's: its one thread of viewers ran 220 to 390 ms late at p99, while delivery took 26 to 118 ms.
+Most of the half second that requests seemed to wait is the lab's: its one thread of viewers ran 160 to 390 ms late at p99, while delivery took 22 to 118 ms.
 
 ## Wrong guesses
 

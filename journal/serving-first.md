@@ -24,10 +24,10 @@ The first round does not wait, so a cut's classes are loaded and linked from the
 
 | By the lab's own count, the first audience joined in, s | Before | After |
 |---|---|---|
-| 33,000 viewers | 26.7, 28.0 | 10.3 |
+| 33,000 viewers | 26.7, 28.0, 27.3 | 10.3, 12.1, 7.1, 6.8 |
 | 50,000 viewers | 26.5 | 12.5 |
 
-The price is that a cut can now come at a younger process. A cut 8 s after the first audience took 106 ms at p99, where it took 51 after the slow start.
+The price is that a cut can now come at a younger process. A cut 8 s after the first audience took 106 and 91 ms at p99, and one 25 s after it 55, so **such an early cut still runs half cold.** None of this has run at full size.
 
 ## What lost
 

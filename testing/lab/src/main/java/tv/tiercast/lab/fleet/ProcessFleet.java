@@ -137,7 +137,7 @@ public final class ProcessFleet {
                 "--keys=" + ownKeys,
                 "--listen=" + host.forwarder(),
                 "--data=" + dataOf(node),
-                "--threads=" + sizing.lanes()));
+                "--threads=" + sizing.forwarderThreads()));
         if (scenario.video() != null) {
             arguments.addAll(VideoNetwork.forwarderArguments(folder));
         }

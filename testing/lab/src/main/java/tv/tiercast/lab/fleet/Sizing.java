@@ -78,6 +78,11 @@ public record Sizing(
                 hosts, lanes, shards, controllers, controllerCores, spread, viewers, hostViewers, sites, false);
     }
 
+    /** On a site's own machine the forwarder chooses, as a real one does. */
+    int forwarderThreads() {
+        return spread ? 0 : lanes;
+    }
+
     /** A small fleet's viewers share one process. */
     public boolean viewersPerHost() {
         return viewers > LARGE_FLEET;
