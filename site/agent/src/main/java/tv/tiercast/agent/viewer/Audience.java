@@ -2,6 +2,7 @@ package tv.tiercast.agent.viewer;
 
 import static tv.tiercast.agent.viewer.AssignmentAnnouncer.MOST_UNTOLD;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
@@ -118,9 +119,9 @@ public final class Audience {
         announcer.onLeftOut(viewers);
     }
 
-    /** Makes the datagrams that {@link #onInstalled} will send if it is given {@code delivered}, at the version of the cut. */
-    public void prepareToTell(Ledger cut, Ledger delivered) {
-        fallback.prepare(cut, delivered);
+    /** The moves of this version will be told in one burst, once it is installed; or none, if it is 0. */
+    public void expectCut(long version) {
+        fallback.expect(version);
     }
 
     /** As a standby: tells those whom the owner may have had no time to tell. */
@@ -244,7 +245,7 @@ public final class Audience {
     /** When there is next something to tell or ask, if no event comes first. */
     public long nextChoreMs() {
         return queue.isIdle() && briefs.isIdle() && passedReports.isIdle()
-                ? Math.min(announcer.nextDueMs(), standbyAnnouncer.nextDueMs())
+                ? Longs.min(announcer.nextDueMs(), standbyAnnouncer.nextDueMs(), fallback.nextDueMs())
                 : 0;
     }
 

@@ -5,7 +5,6 @@ import com.google.common.primitives.Ints;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.datagram.Datagrams;
@@ -62,8 +61,15 @@ final class DatagramEndpoint implements ViewerEndpoint {
     }
 
     @Override
+    public boolean seals() {
+        return true;
+    }
+
+    @Override
     public Datagram seal(ToViewer message) {
-        return new Datagram(replyPort, datagramAddress(), Arrays.copyOf(scratch, write(message)));
+        byte[] bytes = new byte[Datagrams.HEADER_BYTES + message.getSerializedSize() + Datagrams.TAG_BYTES];
+        Datagrams.write(bytes, site, viewer, message, k0, k1);
+        return new Datagram(replyPort, datagramAddress(), bytes);
     }
 
     @Override
