@@ -67,7 +67,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
                 platform::wallMs,
                 new Counters(),
                 chronicler,
-                platform.newLoop("fold")::execute);
+                platform.newLoop("fold"));
         this.guard = platform.network().guard();
         this.lostSettings = new LostSettings(
                 platform, operator, operator::isRecovering, settings.foundingKey(), platform.newLoop("hand-back"));

@@ -173,7 +173,7 @@ class FoldedSiteTest {
     }
 
     private SiteRecord anyRecord(SplittableRandom random) {
-        long viewer = 1 + random.nextInt(VIEWERS);
+        long viewer = 1L + random.nextInt(VIEWERS);
         int channel = 1 + random.nextInt(10);
         SiteRecord.Builder record = agent.next();
         switch (random.nextInt(6)) {

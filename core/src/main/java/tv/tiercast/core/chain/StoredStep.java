@@ -33,6 +33,9 @@ public final class StoredStep {
     private static final int OPENING = ChainStep.OPENING_FIELD_NUMBER << 3 | NESTED;
     private static final int COUNTS = ChainStep.COUNTS_FIELD_NUMBER << 3 | NESTED;
 
+    /** The limits on a step and on a tail leave them out. */
+    private static final int MAX_COUNTS_BYTES = 128;
+
     private static final ExtensionRegistryLite NO_EXTENSIONS = ExtensionRegistryLite.getEmptyRegistry();
 
     private final ByteString bytes;
@@ -184,6 +187,7 @@ public final class StoredStep {
             } else if (tag == COUNTS) {
                 counts = input.readMessage(StepCounts.parser(), NO_EXTENSIONS);
                 countsBytes = input.getTotalBytesRead() - start;
+                StepLimits.require(countsBytes <= MAX_COUNTS_BYTES, "its counts are too long");
             } else {
                 if (tag == OPENING) {
                     opening = Steps.parse(bytes);

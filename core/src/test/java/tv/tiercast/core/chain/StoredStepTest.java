@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -53,6 +54,19 @@ class StoredStepTest {
                 .hasMessageContaining("twice");
         assertThatThrownBy(() -> new StoredStep(opening.concat(SOUND.toByteString())))
                 .hasMessageContaining("unknown kind");
+    }
+
+    @Test
+    void countsCannotCarryBytesPastTheLimits() {
+        ChainStep.Builder padded = SOUND.toBuilder();
+        UnknownFieldSet.Field padding = UnknownFieldSet.Field.newBuilder()
+                .addLengthDelimited(ByteString.copyFrom(new byte[200]))
+                .build();
+        padded.getCountsBuilder()
+                .setUnknownFields(
+                        UnknownFieldSet.newBuilder().addField(99, padding).build());
+
+        assertThatThrownBy(() -> new StoredStep(padded.build().toByteString())).hasMessageContaining("too long");
     }
 
     @Test

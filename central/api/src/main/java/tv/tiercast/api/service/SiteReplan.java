@@ -51,7 +51,8 @@ final class SiteReplan {
         SiteCopy likely = SiteCalls.withLikelyLinks(copy, ledger);
         // A cut is planned at once with what is fresh. A rise waits until the viewers are measured again.
         SiteCopy planned = rise ? likely : copy;
-        Ledger without = WhatIfPlanner.of(ledger, planned, present, site.getRegion(), wallMs, ledger.budgetKbps(), rise);
+        Ledger without =
+                WhatIfPlanner.of(ledger, planned, present, site.getRegion(), wallMs, ledger.budgetKbps(), rise);
         SiteCopy changed = nextBudget.keepsHoldover() ? planned : withoutHoldover(planned);
         Ledger after = WhatIfPlanner.of(
                 nextBudget.keepsHoldover() ? ledger : Ledger.fromSnapshot(changed.getLedger()),

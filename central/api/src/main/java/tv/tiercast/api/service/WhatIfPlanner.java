@@ -27,7 +27,8 @@ final class WhatIfPlanner {
      * @param start the copy's ledger, which is left as it is
      * @param patient lets time pass until the planner has nothing left to wait for, as moves up are held back
      */
-    static Ledger of(Ledger start, SiteCopy copy, Lineup lineup, String region, long wallMs, long budgetKbps, boolean patient) {
+    static Ledger of(
+            Ledger start, SiteCopy copy, Lineup lineup, String region, long wallMs, long budgetKbps, boolean patient) {
         Budget present = copy.getLedger().getBudget();
         Budget favoured = FavouredChannels.of(lineup.config(), region, wallMs)
                 .applyTo(

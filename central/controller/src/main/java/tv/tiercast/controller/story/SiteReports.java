@@ -1,7 +1,6 @@
 package tv.tiercast.controller.story;
 
 import com.google.common.primitives.Ints;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
