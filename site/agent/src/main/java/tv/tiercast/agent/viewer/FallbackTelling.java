@@ -4,12 +4,15 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.runtime.BurstSender;
 
-/** Tells a site's viewers of its own fallback in one burst. The {@link AssignmentAnnouncer} sees to those that this misses. */
+/** Tells a site's viewers of its own cut in one burst, and once more. The {@link AssignmentAnnouncer} sees to those that this misses. */
 final class FallbackTelling {
+    /** Confirmations may be slow, or lost in a full socket, so after this long all that have not confirmed are told again. */
+    private static final long PATIENCE_MS = 30;
+
     private final Sessions sessions;
     private final AssignmentAnnouncer announcer;
     private final BurstSender sender;
-    private @Nullable SealedMoves unsaved;
+    private long expected;
     private @Nullable SealedMoves told;
     private long toldMs;
 
@@ -19,36 +22,42 @@ final class FallbackTelling {
         this.sender = sender;
     }
 
-    /** See {@link SealedMoves#SealedMoves}. */
-    void prepare(Ledger fallen, Ledger delivered) {
-        if (unsaved == null || !unsaved.areFor(fallen)) {
-            unsaved = new SealedMoves(fallen, delivered, sessions);
-        }
+    /** Takes the version of a cut that the forwarder is saving, or 0. */
+    void expect(long version) {
+        expected = version;
     }
 
-    /** Sends what was prepared for this ledger, if anything, and returns it. */
+    /** Sends the moves of the expected cut if this ledger has it, and returns them. */
     @Nullable
     SealedMoves onDelivered(Ledger ledger, long nowMs) {
-        SealedMoves moves = unsaved;
-        unsaved = moves != null && moves.areAheadOf(ledger) ? moves : null;
-        if (moves == null || !moves.areFor(ledger) || announcer.leavesAnyoneOut()) {
+        long number = expected;
+        if (number == 0 || ledger.version() < number) {
             return null;
         }
-        moves.send(sender);
-        told = moves;
+        expected = 0;
+        if (announcer.leavesAnyoneOut()) {
+            return null;
+        }
+        told = new SealedMoves(ledger, number, sessions, sender);
         toldMs = nowMs;
-        return moves;
+        return told;
+    }
+
+    long nextDueMs() {
+        return told == null ? Long.MAX_VALUE : 0;
     }
 
     void advance(long nowMs) {
         if (told == null) {
             return;
         }
-        if (!told.areSent()) {
-            toldMs = nowMs;
+        toldMs = told.areSent() ? toldMs : nowMs;
+        boolean stragglers = nowMs > toldMs && told.haveOnlyStragglers();
+        if (!stragglers) {
             announcer.onBehind(nowMs);
-        } else if (nowMs - toldMs >= AssignmentAnnouncer.FIRST_REPEAT_MS
-                || (nowMs > toldMs && told.repeatToStragglers())) {
+        }
+        if (stragglers || nowMs - toldMs >= PATIENCE_MS) {
+            told.repeat();
             told = null;
         }
     }
