@@ -86,7 +86,9 @@ final class AppendWindow {
         long lastMs = unanswered.getLast().atMs;
         long spanMs = lastMs - unanswered.getFirst().atMs;
         boolean queued = lastWaitMs > 2 * shortestWaitMs + QUEUED_MS;
-        long shareMs = queued ? lastWaitMs / 2 : unanswered.size() < FREE_APPENDS ? 0 : Math.max(spanMs, lastWaitMs) / FREE_APPENDS;
+        long shareMs = queued
+                ? lastWaitMs / 2
+                : unanswered.size() < FREE_APPENDS ? 0 : Math.max(spanMs, lastWaitMs) / FREE_APPENDS;
         long gapMs = Math.max(shareMs, spanMs - lateAfterMs());
         return gapMs == 0 ? 0 : lastMs + gapMs;
     }

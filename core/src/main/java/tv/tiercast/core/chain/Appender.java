@@ -227,7 +227,8 @@ final class Appender {
             repeatMs = world.nowMs() + patienceMs();
         }
         world.send(
-                append.addAllSteps(takenAtOnce(unstored.subList(from, unstored.size()))).build(),
+                append.addAllSteps(takenAtOnce(unstored.subList(from, unstored.size())))
+                        .build(),
                 posted ? Carriage.POSTED : from == 0 ? Carriage.LINKED : Carriage.FOLLOWING,
                 repeat);
     }

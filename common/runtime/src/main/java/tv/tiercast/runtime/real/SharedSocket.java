@@ -1,17 +1,17 @@
 package tv.tiercast.runtime.real;
 
-import io.netty.channel.unix.Socket;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import tv.tiercast.runtime.SealedChannel;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.BurstSender.Datagram;
+import tv.tiercast.runtime.SealedChannel;
 
 /** A UDP port's socket as threads other than its loop's may write to it. The kernel lets them all send at once. */
 final class SharedSocket {
@@ -54,7 +54,12 @@ final class SharedSocket {
         long stamp = closing.readLock();
         try {
             if (socket.isOpen() && !loop.stopped()) {
-                socket.sendTo(bytes, 0, datagram.bytes().length, datagram.to().getAddress(), datagram.to().getPort());
+                socket.sendTo(
+                        bytes,
+                        0,
+                        datagram.bytes().length,
+                        datagram.to().getAddress(),
+                        datagram.to().getPort());
             }
         } catch (IOException e) {
             LOG.debug("A datagram was lost", e);
