@@ -41,6 +41,7 @@ Read these first. They shaped the product most.
 - [the-review-after-a-cut](the-review-after-a-cut.md): The review waits a second or so, which keeps its moves out of the storm.
 - [a-standbys-cut](a-standbys-cut.md): A standby makes a cut after 50 ms without its owner's pulse.
 - [backlog-at-the-sites](backlog-at-the-sites.md): Behind busy controllers, work waits at the sites and not in the log.
+- [sealed-datagrams](sealed-datagrams.md): Appends, receipts and revisions go by UDP, under one window for each site, and cross a congested uplink.
 - [judging-an-aged-record-again](judging-an-aged-record-again.md): Checking a late record against newer reports was built, measured and dropped.
 - [reading-the-switch-over](reading-the-switch-over.md): A second reading found limits that were really bugs.
 

@@ -1,0 +1,57 @@
+# Small messages go as sealed datagrams
+
+**Problem.** [At full size](where-the-time-goes.md) a controller passed about 100,000 packets a second each way, and a burst is 84,000 records a second. TCP adds an acknowledgement to most messages, and stalls everything behind a lost segment for 200 ms.
+A model reviewer's stress script also showed that a congested uplink keeps its own cut out. With 70% of the packets to them lost, none of 12 sites had fitted an operator's cut after a minute, since no link survived and the probes' key ended with the link.
+A model reviewer's prototypes on loopback had already chosen UDP: a leader's p99 in a burst of 210,000 was 3 to 5 ms on 5 cores, against 30 to 43 ms on 8 by TCP. We built on that, and did not repeat it.
+
+## The transport
+
+| Choice | Why | What we passed over |
+|---|---|---|
+| A datagram holds an ordinary frame | One reader, one set of quotas and one schema serve both ways. | A compact format. It would save bytes, and packets are the cost. |
+| The JDK's AES-GCM, under keys from the link | Opening a datagram was 7% of the port's thread. | DTLS or QUIC: a second handshake, which fails on the same congested uplink, and no simulation. |
+| Netty's `recvmmsg` on one thread, which also answers questions | At full size it took 0.3 cores. | Several sockets. The lock on each agent already allows them. |
+| A shard seals and sends its own receipts, one `sendto` each | It wakes no thread, and spreads over the shards. | Handing them to the port's thread for `sendmmsg`. We did not measure it. In our profile nearly all of a send was UDP's and IP's work, and not the system call's. |
+| Always send the datagram, and in doubt copy it onto the link | No mode to switch, and no probe of its own. | Falling back to the link alone, which at 70% loss would leave the one way that works. |
+| An unproved address gets only its cookie | The cookie's datagram is the smallest there is. | Counting credit, as QUIC does. It saves one round trip after a NAT has changed its mind. |
+| The simulation's seal hides nothing | Its links do not either, so the taps that watch the chain and plant bugs see datagrams unchanged. | Real AES in every seed. `SealedChannelTest` has the real one. |
+
+A machine that is restored from a snapshot could reuse nonces. Both ends drop their keys when they notice a sleep, but a shard may send a few receipts before the port's thread has noticed.
+
+## The window
+
+It replaces the inquiries, the hedges and the two rules for [busy controllers](backlog-at-the-sites.md). Each receipt names when its append was sent, so every wait is a true sample.
+
+- **A datagram repeats the unanswered steps that it has room for.** A row has about 60 bytes, so most losses in a burst are mended by the next append, with no timer.
+- **The first version moved the whole tail onto the link once it outgrew a datagram.** At full size, slow answers then grew the tails, and the links' threads rose from 0.35 to 0.80 cores in the burst while the port's stayed at 0.33. Now only a step that is too large by itself, or a long repeat, takes the link.
+- **It also kept four appends under way at any wait.** By Little's law, 3,000 sites then keep 12,000 in the shards' queues, and the burst's median was 578 ms. Now two go in a round trip once the wait has doubled.
+- **It cannot tell a queue from a disk that has become slow,** as the old rule did from the leader's word. Behind such a disk a request waits a quarter of a round trip longer, on average. We took that for one rule in place of three.
+- **Gathering starved requests at first.** Budgets never wait, so a restless limit kept renewing the gap. The chain's fuzzer found it in 3 of 4,000 seeds. Gathered work now joins any append that goes anyway.
+- **A wait for a receipt that followed the newest round trip had no cap.** One echo that was 10 s old then put the next repeat off for 15 s.
+- One hedge came back: every other repeat goes round a leader that has said nothing since, because `RequestsTest` wants a request through within 90 ms.
+
+## The congested uplink
+
+These are seconds from the news until a site had fitted, with 70% of the packets to it lost for 10 or 15 s before. All nodes shared three cores. Each line is one run.
+
+| Build | By the API | By its own monitor |
+|---|---|---|
+| 0.7.0, from the review | None of 12 after 60 | 1.5 to 68 |
+| Datagrams, and a revision repeated with each answer | 0.66 to 2.05, six sites | 0.01 to 0.03, and once 1.0 |
+| Old keys serve until the new have come, and lossy agents get repeats unasked | 1.25 to 2.19, twelve sites | 0.02 to 0.30 |
+| The same, without the monitors' cuts in the same second | 0.16 to 0.74, 24 sites | |
+| The same with no loss | 0.08 to 0.63 | |
+
+We had first ended the keys as soon as a new link opened. Under such loss a handshake sometimes gets through and the frame with the keys does not, which by our reading was the monitor's 1.0 s.
+The repeats were first keyed to unanswered posts. On starved controllers every agent had those, and the profile showed the repeats at work where nothing was lost. They now go by gaps in the counters, which a slow controller does not leave.
+
+The same gaps raise `control_loss`. It rose at all 24 sites. Nothing can see a missing priority before packets are lost, since the mark arrives whether or not a router heeds it.
+
+## Controllers alone
+
+MEASUREMENTS
+
+## What is left
+
+- A site whose declarations outgrow a datagram gets its revisions by the link alone.
+- Jitter in the agents' redialling of their forwarder made `LostFallbackTest` fail, so only links to controllers have it. That shows a race which was there before: a restarted owner does not wait for a standby that has yet to dial a restarted forwarder.
