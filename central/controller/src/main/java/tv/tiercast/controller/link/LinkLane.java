@@ -61,7 +61,7 @@ final class LinkLane implements LinkHandler {
         this.channels = channels;
         this.shards = shards;
         this.directoryChecked = directoryChecked;
-        new LinkRounds<>(loop, ROUND_MS, links.values(), due -> due.forEach(this::inspect));
+        loop.every(ROUND_MS, MILLISECONDS, () -> List.copyOf(links.values()).forEach(this::inspect));
         loop.every(ANNOUNCE_MS, MILLISECONDS, () -> {
             if (!links.isEmpty()) {
                 announceNetwork();

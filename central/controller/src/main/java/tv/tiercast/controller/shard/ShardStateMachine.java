@@ -98,7 +98,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     @Override
     public ShardPresence presence() {
         boolean stuck = replica.loop().nowMs() - tickedMs > STUCK_MS;
-        return stuck ? presence.toBuilder().setServed(false).setBusy(true).build() : presence;
+        return stuck ? presence.toBuilder().setServed(false).build() : presence;
     }
 
     /** As of its loop's last turn, since a query should wait for a slow shard. Any thread may call it. */
@@ -307,9 +307,8 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         }
         presence = presence.toBuilder()
                 .setCommitMs(leadership == null ? 0 : leadership.commitMs())
-                .setBusy(turnTimes.longestMs(post.nowMs()) >= BUSY_TURN_MS)
                 .build();
-        sites.setBusy(presence.getBusy());
+        sites.setBusy(turnTimes.longestMs(post.nowMs()) >= BUSY_TURN_MS);
         long tickMs = post.nowMs();
         tickedMs = tickMs;
         post.after(0, () -> turnTimes.add(post.nowMs() - tickMs, post.nowMs()));

@@ -45,9 +45,6 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     /** TCP has then backed off so far that a new link is quicker, once the path is mended. */
     private static final long UNANSWERED_MS = 3_000;
 
-    /** A controller takes a link for stalled after 1 s. */
-    private static final long LONGEST_LAGGING_GAP_MS = 800;
-
     /** A frame is read only when it is whole, so its first messages should not wait for many more. */
     private static final int FULL_FRAME_BYTES = 16 << 10;
 
@@ -80,10 +77,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
 
     long openedMs;
     private long closedMs;
-    private long checkInAtMs;
-    private long linkAskAtMs;
-    private long lagsSinceMs = ControllerEchoes.NEVER;
-    private LinkProgress progress = new LinkProgress();
+    private LinkProgress progress;
 
     /** Of the connections before this one. */
     private long formerProvedMs;
@@ -108,6 +102,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         super(Identity.Role.CONTROLLER, clock);
         this.address = address;
         this.echoes = new ControllerEchoes(clock);
+        this.progress = new LinkProgress(clock);
         this.path = path;
         this.controllers = controllers;
         shards.defaultReturnValue(ShardPresence.getDefaultInstance());
@@ -175,7 +170,6 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             link.send(bytes, frame.hasQuestion() ? Precedence.AHEAD : Precedence.IN_TURN);
             if (frame.hasQuestion()) {
                 progress.onAsked(nowMs);
-                checkInAtMs = nowMs + clock.jitter(SiteProtocol.IDLE_LINK_MS, 0.125);
             }
         }
     }
@@ -241,20 +235,16 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return echoes.framesSinceMs();
     }
 
-    /** Asks on a link often when it begins to lag, and seldom while it is idle. */
+    /** Call it at every tick. */
     void keepLinkAlive(boolean owesCatalog, long nowMs) {
         Link link = link();
         if (link == null) {
             return;
         }
         long patienceMs = SiteProtocol.ASK_MS + echoes.roundTrips().newestMs();
-        boolean lags = owesCatalog || progress.isInDoubt(patienceMs, nowMs);
-        lagsSinceMs = lags ? Math.min(lagsSinceMs, nowMs) : ControllerEchoes.NEVER;
         if (nowMs - Math.max(progress.unansweredSinceMs(), clock.runningSinceMs(nowMs)) > UNANSWERED_MS) {
             link.abort();
-        } else if (nowMs >= checkInAtMs || (lags && nowMs >= linkAskAtMs)) {
-            long gapMs = Math.min(LONGEST_LAGGING_GAP_MS, Math.max(SiteProtocol.ASK_MS, (nowMs - lagsSinceMs) / 4));
-            linkAskAtMs = nowMs + clock.jitter(gapMs, 0.125);
+        } else if (progress.isQuestionDue(owesCatalog, patienceMs, nowMs)) {
             ask(true, nowMs);
         } else if (nowMs - echoes.unansweredSinceMs() > patienceMs) {
             askUnlessWithin(SiteProtocol.ASK_MS, nowMs); // so that its return is noticed
@@ -451,9 +441,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         backlog = new ArrayDeque<>(0);
         openedMs = up ? clock.nowMs() : openedMs;
         closedMs = up ? closedMs : clock.nowMs();
-        checkInAtMs = 0;
         formerProvedMs = linkProvedMs();
-        progress = new LinkProgress();
+        progress = new LinkProgress(clock);
         revisions.clear();
         if (up) {
             echoes.onNewLink();

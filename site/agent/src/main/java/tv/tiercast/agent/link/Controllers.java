@@ -232,8 +232,8 @@ public final class Controllers {
         if (number >= 0 && number < shards.size()) {
             ShardRoute shard = shards.get(number);
             shard.heard(from, clock.nowMs());
-            if (!shard.isConfirmedBy(from)) {
-                review();
+            if (shard.review()) {
+                listener.onRoutesChanged();
             }
         }
     }

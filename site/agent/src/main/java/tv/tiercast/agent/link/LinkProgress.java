@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import tv.tiercast.protocol.SiteProtocol;
 import static tv.tiercast.agent.link.ControllerEchoes.NEVER;
 
 import tv.tiercast.protocol.site.Echo;
@@ -9,6 +10,13 @@ import tv.tiercast.protocol.site.Echo;
  * show that a site has its newest keys and catalog. Each says how far the link has come, so an idle one needs next to no traffic.
  */
 final class LinkProgress {
+    /** A controller takes a link for stalled after 1 s. */
+    private static final long LONGEST_LAGGING_GAP_MS = 800;
+
+    private final SiteClock clock;
+    private long lagsSinceMs = NEVER;
+    private long laggingAskAtMs;
+    private long idleAskAtMs;
     private long frames;
     private long behindSinceMs = NEVER;
     private boolean overtaken;
@@ -21,6 +29,10 @@ final class LinkProgress {
     private long expectedMs;
     private long expectingSinceMs;
 
+    LinkProgress(SiteClock clock) {
+        this.clock = clock;
+    }
+
     /** It has been given a question, an append or a claim. */
     void onSent(long nowMs) {
         expectingSinceMs = expectedMs > readMs ? expectingSinceMs : nowMs;
@@ -30,6 +42,9 @@ final class LinkProgress {
     void onAsked(long nowMs) {
         onSent(nowMs);
         unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
+        long gapMs = Math.min(LONGEST_LAGGING_GAP_MS, Math.max(SiteProtocol.ASK_MS, (nowMs - lagsSinceMs) / 4));
+        laggingAskAtMs = nowMs + clock.jitter(gapMs, 0.125);
+        idleAskAtMs = nowMs + clock.jitter(SiteProtocol.IDLE_LINK_MS, 0.125);
     }
 
     void onFrame() {
@@ -54,9 +69,11 @@ final class LinkProgress {
         return provedMs;
     }
 
-    /** Whether it should be asked on itself, which shows if it moves. */
-    boolean isInDoubt(long patienceMs, long nowMs) {
-        return overtaken || nowMs - behindSinceMs > patienceMs || lagMs(nowMs) > patienceMs;
+    /** Whether to ask on the link itself, which shows if it moves: often when it begins to lag, and seldom while it is idle. */
+    boolean isQuestionDue(boolean owesCatalog, long patienceMs, long nowMs) {
+        boolean lags = owesCatalog || overtaken || nowMs - behindSinceMs > patienceMs || lagMs(nowMs) > patienceMs;
+        lagsSinceMs = lags ? Math.min(lagsSinceMs, nowMs) : NEVER;
+        return nowMs >= (lags ? laggingAskAtMs : idleAskAtMs);
     }
 
     /** Whether the newest answer came ahead of frames that the controller has for us. */

@@ -144,8 +144,8 @@ public final class ShardContact {
      * a silence of all, and taking the rest for silent would make every site repeat its work, twice.
      */
     boolean isSilentAlone(ControllerLink replica) {
-        return leaseRenewedMs() > replica.echoes.unansweredSinceMs()
-                && replica.echoes.isSilentBetween(lullEndedMs, clock.nowMs());
+        return replica.echoes.isSilentBetween(lullEndedMs, clock.nowMs())
+ && leaseRenewedMs() > replica.echoes.unansweredSinceMs();
     }
 
     /** Whether none has said in time that the shard is served, or we have not asked in time. */

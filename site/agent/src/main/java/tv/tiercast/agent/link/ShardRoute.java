@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,12 +20,13 @@ public final class ShardRoute {
     /** A follower's way is worth its extra hop if the leader's takes this much more than twice as long. */
     private static final long DETOUR_MS = 100;
 
+    private static final long SHARED_QUESTION_MS = 20;
+
     /** The way to the leader. Any change to it may have lost messages in either direction. */
     public record Route(ControllerLink link, boolean relay, long connection, long term, int leader) {}
 
     final int number;
     private List<ControllerLink> replicas = List.of();
-    private List<ControllerLink> relays = List.of();
     private @Nullable Route route;
 
     private final ShardContact contact;
@@ -49,6 +51,9 @@ public final class ShardRoute {
 
     /** A replica other than the leader, a different one for each attempt; null if none is in reach. */
     public @Nullable ControllerLink relay(int attempt) {
+        List<ControllerLink> heard = heardReplicas();
+        List<ControllerLink> relays = bestFirst(heard, route == null ? 0 : route.term());
+        relays.removeIf(link -> route != null && !route.relay() && route.link().equals(link));
         return relays.isEmpty() ? null : relays.get(Math.floorMod(attempt, relays.size()));
     }
 
@@ -116,7 +121,18 @@ public final class ShardRoute {
 
     /** Puts the questions that are due, and returns when the next is. */
     long ask(long nowMs) {
-        return contact.ask(route == null ? null : route.link(), nowMs);
+        return contact.ask(firstToAsk(nowMs), nowMs);
+    }
+
+    /** A question that another of the lane's shards has just put to one of our replicas serves for this one too. */
+    private @Nullable ControllerLink firstToAsk(long nowMs) {
+        for (ControllerLink replica : replicas) {
+            long sinceMs = nowMs - replica.echoes.unansweredSinceMs();
+            if (sinceMs >= 0 && sinceMs <= SHARED_QUESTION_MS && replica.presence(number).getServed()) {
+                return replica;
+            }
+        }
+        return route == null ? null : route.link();
     }
 
     /** Whether the route has fallen silent, and should be reviewed though nothing has come. */
@@ -133,19 +149,29 @@ public final class ShardRoute {
         contact.onWord(from, from.presence(number).getServed(), nowMs);
     }
 
-    /** Whether this controller's word leaves the route as it is, which spares a review for each receipt. */
-    boolean isConfirmedBy(ControllerLink from) {
-        ShardPresence said = from.presence(number);
-        return route != null
-                && !route.relay()
-                && route.link().equals(from)
-                && route.term() == said.getTerm()
-                && said.hasLeader()
-                && from.echoes.roundTrips().usualMs() <= DETOUR_MS;
+    /** Whether the route is direct, and nothing speaks against it. That spares nearly all reviews. */
+    private boolean isSettled() {
+        if (route == null || route.relay()) {
+            return false;
+        }
+        ControllerLink leader = route.link();
+        for (ControllerLink replica : replicas) {
+            if (replica.presence(number).getTerm() > route.term()) {
+                return false;
+            }
+        }
+        return replicas.contains(leader)
+                && leader.connection() == route.connection()
+                && leader.presence(number).hasLeader()
+                && leader.echoes.roundTrips().usualMs() <= DETOUR_MS
+                && !isBroken();
     }
 
     /** Chooses the route again, and returns whether it changed. */
     boolean review() {
+        if (isSettled()) {
+            return false;
+        }
         List<ControllerLink> heard = heardReplicas();
         ShardPresence newest = ShardPresence.getDefaultInstance();
         for (ControllerLink link : heard) {
@@ -155,21 +181,8 @@ public final class ShardRoute {
             }
         }
         int leader = newest.hasLeader() ? newest.getLeader() : ControllerLink.UNKNOWN;
-        List<ControllerLink> slow =
-                heard.stream().filter(link -> isFarSlower(link, heard)).toList();
-        ControllerLink direct = heard.stream()
-                .filter(link -> link.id == leader && !slow.contains(link))
-                .findFirst()
-                .orElse(null);
-        heard.remove(direct);
-        // One that has not heard of the newest term may be the leader that has just failed.
-        long term = newest.getTerm();
-        heard.sort(Comparator.comparing(
-                        (ControllerLink link) -> link.presence(number).getTerm() < term)
-                .thenComparing(link -> !link.presence(number).getServed())
-                .thenComparing(slow::contains));
-        relays = heard;
-        ControllerLink link = direct != null ? direct : relay(0);
+        ControllerLink direct = heard.stream().filter(each -> each.id == leader && !isFarSlower(each, heard)).findFirst().orElse(null);
+        ControllerLink link = direct != null ? direct : Iterables.getFirst(bestFirst(heard, newest.getTerm()), null);
         Route next = link == null ? null : new Route(link, direct == null, link.connection(), newest.getTerm(), leader);
         if (Objects.equals(next, route)) {
             return false;
@@ -177,6 +190,15 @@ public final class ShardRoute {
         route = next;
 
         return true;
+    }
+
+    /** One that has not heard of the newest term may be the leader that has just failed. */
+    private List<ControllerLink> bestFirst(List<ControllerLink> heard, long term) {
+        List<ControllerLink> sorted = new ArrayList<>(heard);
+        sorted.sort(Comparator.comparing((ControllerLink link) -> link.presence(number).getTerm() < term)
+                .thenComparing(link -> !link.presence(number).getServed())
+                .thenComparing(link -> isFarSlower(link, heard)));
+        return sorted;
     }
 
     /** One slow or one quick answer does not show that. */
