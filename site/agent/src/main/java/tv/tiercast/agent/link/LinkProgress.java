@@ -1,8 +1,8 @@
 package tv.tiercast.agent.link;
 
-import tv.tiercast.protocol.SiteProtocol;
 import static tv.tiercast.agent.link.ControllerEchoes.NEVER;
 
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.Echo;
 
 /**

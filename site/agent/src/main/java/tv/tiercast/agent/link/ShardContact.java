@@ -145,7 +145,7 @@ public final class ShardContact {
      */
     boolean isSilentAlone(ControllerLink replica) {
         return replica.echoes.isSilentBetween(lullEndedMs, clock.nowMs())
- && leaseRenewedMs() > replica.echoes.unansweredSinceMs();
+                && leaseRenewedMs() > replica.echoes.unansweredSinceMs();
     }
 
     /** Whether none has said in time that the shard is served, or we have not asked in time. */

@@ -128,7 +128,9 @@ public final class ShardRoute {
     private @Nullable ControllerLink firstToAsk(long nowMs) {
         for (ControllerLink replica : replicas) {
             long sinceMs = nowMs - replica.echoes.unansweredSinceMs();
-            if (sinceMs >= 0 && sinceMs <= SHARED_QUESTION_MS && replica.presence(number).getServed()) {
+            if (sinceMs >= 0
+                    && sinceMs <= SHARED_QUESTION_MS
+                    && replica.presence(number).getServed()) {
                 return replica;
             }
         }
@@ -181,7 +183,10 @@ public final class ShardRoute {
             }
         }
         int leader = newest.hasLeader() ? newest.getLeader() : ControllerLink.UNKNOWN;
-        ControllerLink direct = heard.stream().filter(each -> each.id == leader && !isFarSlower(each, heard)).findFirst().orElse(null);
+        ControllerLink direct = heard.stream()
+                .filter(each -> each.id == leader && !isFarSlower(each, heard))
+                .findFirst()
+                .orElse(null);
         ControllerLink link = direct != null ? direct : Iterables.getFirst(bestFirst(heard, newest.getTerm()), null);
         Route next = link == null ? null : new Route(link, direct == null, link.connection(), newest.getTerm(), leader);
         if (Objects.equals(next, route)) {
@@ -195,7 +200,8 @@ public final class ShardRoute {
     /** One that has not heard of the newest term may be the leader that has just failed. */
     private List<ControllerLink> bestFirst(List<ControllerLink> heard, long term) {
         List<ControllerLink> sorted = new ArrayList<>(heard);
-        sorted.sort(Comparator.comparing((ControllerLink link) -> link.presence(number).getTerm() < term)
+        sorted.sort(Comparator.comparing(
+                        (ControllerLink link) -> link.presence(number).getTerm() < term)
                 .thenComparing(link -> !link.presence(number).getServed())
                 .thenComparing(link -> isFarSlower(link, heard)));
         return sorted;
