@@ -1,5 +1,6 @@
 package tv.tiercast.controller.link;
 
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -113,21 +114,25 @@ final class AgentFrames {
     /** No shard's loop is needed for it, unless the agent lacks a revision. */
     private void answer(AgentLink agent, Question question, boolean byDatagram) {
         agent.shardBits = question.getShards() == 0 ? LinkLane.ALL_SHARDS : question.getShards();
+        if (agent.hasPassedLastRepeat(question)) {
+            repeatRevisions(agent);
+        }
         byte[] answer = Announcements.presence(node, shards.values(), agent);
         if (!byDatagram || !agent.channel.send(answer)) {
             agent.send(answer, Link.Precedence.AHEAD);
         }
-        repeatRevisions(agent);
     }
 
     /** Returns whether any was due. */
     boolean repeatRevisions(AgentLink agent) {
         Collection<Integer> sites = agent.takeRepeats(loop.nowMs());
-        for (int site : sites) {
-            HostedShard shard = shards.get(node.fleet().shardOf(site));
-            if (shard != null) {
-                shard.repeatRevision(agent, site);
-            }
+        if (!sites.isEmpty()) {
+            Multimaps.index(sites, node.fleet()::shardOf).asMap().forEach((number, its) -> {
+                HostedShard shard = shards.get(number);
+                if (shard != null) {
+                    shard.repeatRevisions(agent, its);
+                }
+            });
         }
         return !sites.isEmpty();
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.link;
 
+import tv.tiercast.protocol.site.Question;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Collection;
 import java.util.List;
@@ -66,7 +67,7 @@ public final class AgentLink {
     /** By site: the revisions that it has been sent, and has not confirmed. */
     private final Map<Integer, Long> unconfirmed = new ConcurrentHashMap<>(0);
 
-    private long repeatAtMs = Long.MIN_VALUE;
+    private long repeatedMs = Long.MIN_VALUE;
 
     public AgentLink(Link link, Counters counters, Settings settings) {
         this.doubts = new SealDoubts(settings);
@@ -123,12 +124,17 @@ public final class AgentLink {
         unconfirmed.remove(site, revision);
     }
 
+    /** Whether the agent had read on past the last repeat when it asked. One that is only slow needs no more. */
+    synchronized boolean hasPassedLastRepeat(Question question) {
+        return question.getHeardMs() >= repeatedMs;
+    }
+
     /** The sites whose revisions should be sent again now. */
     synchronized Collection<Integer> takeRepeats(long nowMs) {
-        if (unconfirmed.isEmpty() || nowMs < repeatAtMs) {
+        if (unconfirmed.isEmpty() || nowMs < repeatedMs + LEAST_REPEAT_GAP_MS) {
             return List.of();
         }
-        repeatAtMs = nowMs + LEAST_REPEAT_GAP_MS;
+        repeatedMs = nowMs;
         return unconfirmed.keySet();
     }
 

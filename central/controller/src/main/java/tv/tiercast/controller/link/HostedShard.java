@@ -1,5 +1,6 @@
 package tv.tiercast.controller.link;
 
+import java.util.Collection;
 import tv.tiercast.protocol.site.ShardPresence;
 
 /** A shard on this controller, as other loops see it. */
@@ -10,8 +11,8 @@ public interface HostedShard {
 
     ShardPresence presence();
 
-    /** Sends a site's revision to an agent that has not confirmed it. Any thread may call it. */
-    void repeatRevision(AgentLink link, int site);
+    /** Sends these sites' revisions to an agent that has not confirmed them. Any thread may call it. */
+    void repeatRevisions(AgentLink link, Collection<Integer> sites);
 
     /** Passes new settings on to the sites, without waiting for the next tick. Any thread may call it. */
     void onSettingsChanged();

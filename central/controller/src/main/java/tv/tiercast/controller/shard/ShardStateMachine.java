@@ -1,5 +1,6 @@
 package tv.tiercast.controller.shard;
 
+import java.util.Collection;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -123,11 +124,13 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     }
 
     @Override
-    public void repeatRevision(AgentLink link, int id) {
+    public void repeatRevisions(AgentLink link, Collection<Integer> ids) {
         post.after(0, () -> {
-            StoredSite site = removed ? null : sites.find(id);
-            if (site != null) {
-                site.repeatRevision(link);
+            for (int id : ids) {
+                StoredSite site = removed ? null : sites.find(id);
+                if (site != null) {
+                    site.repeatRevision(link);
+                }
             }
         });
     }

@@ -116,6 +116,11 @@ final class ControllerEchoes {
         return unansweredSinceMs != NEVER && askedMs < atMs;
     }
 
+    /** The controller's own time in its newest frame. */
+    long controllerMs() {
+        return controllerMs;
+    }
+
     long heardMs() {
         return heardMs;
     }
