@@ -289,6 +289,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [new-keys-ticket-is-called-forged](new-keys-ticket-is-called-forged.md): The relay called a ticket forged whose key its site had not heard of.
 - [new-number-is-never-told](new-number-is-never-told.md): A viewer is not told its new number after a takeover.
 - [new-port-is-unguarded](new-port-is-unguarded.md): A new port is unguarded until the next survey.
+- [new-viewer-unknown-to-the-standby](new-viewer-unknown-to-the-standby.md): A viewer that had just joined heard of a standby's cut a second late.
 - [nine-controllers-trial-starved-its-sites](nine-controllers-trial-starved-its-sites.md): The trial of nine controllers starved its own sites.
 - [no-cut-after-a-forwarders-restart](no-cut-after-a-forwarders-restart.md): A site with two running agents could not cut after its forwarder's restart.
 - [nobody-stands-in](nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.

@@ -331,6 +331,20 @@ class KeptHistoryTest {
     }
 
     @Test
+    void aSitesBadRecordLeavesNoGapAtAnotherShard() {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            three.pass(5);
+            SiteRecord unfit = three.unheard(0, SiteRecord.newBuilder().addChanges(join(5000, 1, 400))).toBuilder()
+                    .setBudget(Budgets.of(1))
+                    .build();
+            three.tell(chronicler -> chronicler.onRecord(ThreeHistories.stored(unfit), 0, three.wallMs));
+
+            assertThat(three.ask(List.of(0), START_MS, false).gaps()).hasSize(1);
+            assertThat(three.ask(List.of(1), START_MS, false).gaps()).isEmpty();
+        }
+    }
+
+    @Test
     void aRecorderThatDiesCostsItsCopyOfThatMinuteAndNoMore() {
         try (ThreeHistories three = new ThreeHistories(root, true)) {
             joinFor(three, 90);

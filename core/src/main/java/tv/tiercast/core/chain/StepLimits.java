@@ -41,6 +41,9 @@ public final class StepLimits {
     /** Groups times devices. A cut's rules are laid out in a table with 16 bytes for each pair. */
     private static final int MAX_COHORTS = 1 << 20;
 
+    /** More than any ledger can have, and little enough to add up over a fleet. */
+    private static final long MAX_LOAD_KBPS = 1L << 48;
+
     private StepLimits() {}
 
     /**
@@ -71,7 +74,8 @@ public final class StepLimits {
                 Integer.compareUnsigned(facts.parked(), facts.viewers()) <= 0
                         && Integer.compareUnsigned(facts.rationed(), facts.viewers()) <= 0
                         && Integer.compareUnsigned(facts.groups(), Ledger.MAX_VIEWERS) <= 0
-                        && Integer.compareUnsigned(facts.refused(), Ledger.MAX_VIEWERS) <= 0,
+                        && Integer.compareUnsigned(facts.refused(), Ledger.MAX_VIEWERS) <= 0
+ && facts.loadKbps() <= MAX_LOAD_KBPS,
                 "its counts are impossible");
         require(facts.loadKbps() >= 0 && facts.loadKbps() <= facts.budgetKbps(), "it is over its own budget");
     }

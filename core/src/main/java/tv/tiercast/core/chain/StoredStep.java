@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import com.google.common.primitives.Longs;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static java.util.Objects.requireNonNull;
 
@@ -35,6 +36,9 @@ public final class StoredStep {
 
     /** The limits on a step and on a tail leave them out. */
     private static final int MAX_COUNTS_BYTES = 128;
+
+    /** A rebuild applies an empty record for each version that a void skips. */
+    private static final int ROWS_PER_SKIP = 8;
 
     private static final ExtensionRegistryLite NO_EXTENSIONS = ExtensionRegistryLite.getEmptyRegistry();
 
@@ -133,7 +137,8 @@ public final class StoredStep {
     /** How many of a ledger's rows a rebuild visits to take it, beside those that it names. */
     public int rowsVisited(SiteFacts before) {
         if (needsCopy()) {
-            return Math.max(before.viewers(), Math.min(Ledger.MAX_VIEWERS, counts().getViewers()));
+            int skipped = isOpening() ? 0 : (int) Longs.constrainToRange(version - parent, 0, VersionSpans.ACCEPTED);
+            return ROWS_PER_SKIP * skipped + Math.max(before.viewers(), Math.min(Ledger.MAX_VIEWERS, counts().getViewers()));
         }
         return changesBudget() ? before.groups() : 0;
     }

@@ -146,7 +146,7 @@ public final class FleetFollower {
 
     private void follow(int site, Consumer<SiteFollower> change) {
         if (lostSites.contains(site)) {
-            onRowsLost();
+            spoilMinutesOf(site);
             return;
         }
         try {
@@ -154,8 +154,14 @@ public final class FleetFollower {
         } catch (RuntimeException e) {
             lostSites.add(site);
             asksForCopy.accept(site);
-            onFailure(e);
+            spoilMinutesOf(site);
+            warn(e);
         }
+    }
+
+    /** A site's own bad record costs no other shard its history. */
+    private void spoilMinutesOf(int site) {
+        minutes.values().stream().filter(minute -> minute.has(site(site))).forEach(ShardMinute::spoil);
     }
 
     /** If some were missed, the minute in which they would have been learnt of is not whole. */
@@ -282,6 +288,10 @@ public final class FleetFollower {
 
     private void onFailure(Exception error) {
         onRowsLost();
+        warn(error);
+    }
+
+    private void warn(Exception error) {
         if (wallMs >= nextWarningMs) {
             nextWarningMs = wallMs + WARN_EVERY_MS;
             LOG.warn("Some history is lost: {}", error.toString(), error instanceof RuntimeException ? error : null);
