@@ -75,7 +75,7 @@ public final class StepLimits {
                         && Integer.compareUnsigned(facts.rationed(), facts.viewers()) <= 0
                         && Integer.compareUnsigned(facts.groups(), Ledger.MAX_VIEWERS) <= 0
                         && Integer.compareUnsigned(facts.refused(), Ledger.MAX_VIEWERS) <= 0
- && facts.loadKbps() <= MAX_LOAD_KBPS,
+                        && facts.loadKbps() <= MAX_LOAD_KBPS,
                 "its counts are impossible");
         require(facts.loadKbps() >= 0 && facts.loadKbps() <= facts.budgetKbps(), "it is over its own budget");
     }

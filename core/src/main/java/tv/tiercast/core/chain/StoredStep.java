@@ -1,9 +1,9 @@
 package tv.tiercast.core.chain;
 
-import com.google.common.primitives.Longs;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
@@ -138,7 +138,8 @@ public final class StoredStep {
     public int rowsVisited(SiteFacts before) {
         if (needsCopy()) {
             int skipped = isOpening() ? 0 : (int) Longs.constrainToRange(version - parent, 0, VersionSpans.ACCEPTED);
-            return ROWS_PER_SKIP * skipped + Math.max(before.viewers(), Math.min(Ledger.MAX_VIEWERS, counts().getViewers()));
+            return ROWS_PER_SKIP * skipped
+                    + Math.max(before.viewers(), Math.min(Ledger.MAX_VIEWERS, counts().getViewers()));
         }
         return changesBudget() ? before.groups() : 0;
     }
