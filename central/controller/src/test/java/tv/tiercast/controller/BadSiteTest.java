@@ -68,7 +68,13 @@ class BadSiteTest {
             for (int times = random.nextInt(4); times > 0; times--) {
                 if (message.getAppend().getStepsCount() > 0 && random.nextInt(4) != 0) {
                     message.getAppendBuilder()
-                            .setSteps(0, Spoiler.spoil(message.getAppend().getSteps(0), random));
+                            .setSteps(
+                                    0,
+                                    Spoiler.spoil(
+                                                    Steps.parse(
+                                                            message.getAppend().getSteps(0)),
+                                                    random)
+                                            .toByteString());
                 } else if (random.nextInt(4) != 0) {
                     message.setField(body, Spoiler.spoil((Message) message.getField(body), random));
                 } else {
@@ -87,7 +93,7 @@ class BadSiteTest {
         assertThat(counted("records_rejected_total")).isZero();
         assertNeighbourIsServed();
         SiteSnapshot stored =
-                cluster.read(0, 0, site -> site.unconfirmedLedger().snapshot());
+                cluster.read(0, 0, site -> TestCluster.rebuilt(site).end().snapshot());
 
         cluster.replace(0);
         cluster.controllers.forEach(Machine::restart);
@@ -96,7 +102,7 @@ class BadSiteTest {
         assertNeighbourIsServed();
         cluster.controllers.subList(0, 3).forEach(Machine::kill);
         assertThat(cluster.<SiteSnapshot>read(
-                                3, 0, site -> site.unconfirmedLedger().snapshot())
+                                3, 0, site -> TestCluster.rebuilt(site).end().snapshot())
                         .getViewerList())
                 .isEqualTo(stored.getViewerList());
     }
@@ -237,7 +243,8 @@ class BadSiteTest {
     @Test
     void itIsOpenedAtMostSixtyTimesAMinuteUnderOneGrant() {
         for (int opening = 0; opening < 1_200; opening++) {
-            bad.version = cluster.read(0, 0, site -> site.unconfirmedLedger().version());
+            bad.version =
+                    cluster.read(0, 0, site -> TestCluster.rebuilt(site).end().version());
             bad.deliveredVersion = bad.version;
             bad.send(bad.append(bad.opening(1)));
             cluster.run(50);
@@ -320,9 +327,9 @@ class BadSiteTest {
 
     private void goOnFromWhatIsStored(SplittableRandom random) {
         Owner granted = cluster.read(0, 0, SiteView::owner);
-        bad.version = cluster.read(0, 0, site -> site.unconfirmedLedger().version());
+        bad.version = cluster.read(0, 0, site -> TestCluster.rebuilt(site).end().version());
         bad.clockId = granted.getClockId();
-        if (!cluster.read(0, 0, site -> site.unconfirmedLedger().owner()).equals(granted) || !bad.owns()) {
+        if (!cluster.read(0, 0, site -> TestCluster.rebuilt(site).end().owner()).equals(granted) || !bad.owns()) {
             cluster.run(2_000);
             bad.open(20);
         }

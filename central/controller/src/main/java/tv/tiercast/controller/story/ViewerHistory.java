@@ -1,11 +1,14 @@
 package tv.tiercast.controller.story;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.controller.operator.ViewerEvent;
-import tv.tiercast.controller.wire.SiteImage;
-import tv.tiercast.controller.wire.SiteImageOrBuilder;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
@@ -21,7 +24,7 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 public final class ViewerHistory {
     private static final int ROWS_PER_VIEWER = 4;
     private static final int MIN_ROWS = 1024;
-    private static final int SAVED_ROWS = 256;
+
     private static final int MAX_STORY = 64;
 
     private static final int REASON_SHIFT = 16;
@@ -39,9 +42,9 @@ public final class ViewerHistory {
     private static final int CEILING_MASK = NO_REQUEST - 1;
 
     private static final int NOTE_BITS = 5;
-    private static final int SAVED_PER_PLACING = 4;
+    private static final int MOST_PLACING_BYTES = 10 + 10 + 3 + 5;
 
-    private final RowRing rows = new RowRing();
+    private RowRing rows = new RowRing();
     private Placings placings = new Placings(0);
 
     /** What the rows of a record's changes will note of the ledger before it, so call it before the record is applied. */
@@ -68,7 +71,7 @@ public final class ViewerHistory {
     }
 
     public void add(SiteRecord record, int[] earlierNotes, int viewers) {
-        int kept = Math.max(MIN_ROWS, ROWS_PER_VIEWER * viewers);
+        int kept = keptRows(viewers);
         long when = record.getWallMs() << WALL_SHIFT;
         for (int i = 0; i < record.getChangesCount(); i++) {
             Change change = record.getChanges(i);
@@ -158,58 +161,54 @@ public final class ViewerHistory {
         return history.story(viewer);
     }
 
-    /**
-     * Only the newest rows go into snapshots, which would otherwise be mostly history. A placing is saved as its
-     * difference from the image's ledger, and from the placing before it, so that its numbers are small.
-     */
-    public void save(SiteImage.Builder image) {
-        rows.forNewest(
-                SAVED_ROWS,
-                (a, b, c, d) -> image.addHistory(a).addHistory(b).addHistory(c).addHistory(d));
-        SiteSnapshot ledger = ledgerOf(image);
+    /** Nothing may be added afterwards. */
+    FoldedStories foldedAt(SiteSnapshot ledger) {
+        // A placing is saved as its difference from the ledger, and from the placing before it, so that its numbers are
+        // small.
+        byte[] saved = new byte[MOST_PLACING_BYTES * ledger.getViewerCount()];
+        CodedOutputStream output = CodedOutputStream.newInstance(saved);
         long wallMs = 0;
-        for (int i = 0; i < ledger.getViewerCount(); i++) {
-            int at = placings.find(ledger.getViewer(i));
-            long earlierMs = wallMs;
-            wallMs = placings.when(at) >>> WALL_SHIFT;
-            image.addPlacings(placings.what(at) - what(ledger, i))
-                    .addPlacings(wallMs - earlierMs)
-                    .addPlacings(placings.when(at) & LOSS_MASK)
-                    .addPlacings(Integer.rotateLeft((int) placings.rates(at), NOTE_BITS));
-        }
-    }
-
-    public void load(SiteImage image) {
-        SiteSnapshot ledger = ledgerOf(image);
-        if (image.getPlacingsCount() == SAVED_PER_PLACING * ledger.getViewerCount()) {
-            placings = new Placings(ledger.getViewerCount());
-            long wallMs = 0;
+        try {
             for (int i = 0; i < ledger.getViewerCount(); i++) {
-                int at = SAVED_PER_PLACING * i;
-                wallMs += image.getPlacings(at + 1);
-                int notes = Integer.rotateRight((int) image.getPlacings(at + 3), NOTE_BITS);
-                place(
-                        ledger.getViewer(i),
-                        what(ledger, i) + image.getPlacings(at),
-                        wallMs << WALL_SHIFT | image.getPlacings(at + 2),
-                        RowRing.pair(unsigned(ledger.getKbps(i)), unsigned(notes)));
+                int at = placings.find(ledger.getViewer(i));
+                long earlierMs = wallMs;
+                wallMs = placings.when(at) >>> WALL_SHIFT;
+                output.writeSInt64NoTag(placings.what(at) - what(ledger, i));
+                output.writeSInt64NoTag(wallMs - earlierMs);
+                output.writeSInt64NoTag(placings.when(at) & LOSS_MASK);
+                output.writeSInt64NoTag(Integer.rotateLeft((int) placings.rates(at), NOTE_BITS));
             }
-        } else {
-            adopt(ledger);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        for (int at = 0; at + RowRing.WIDTH <= image.getHistoryCount(); at += RowRing.WIDTH) {
-            rows.add(
-                    MIN_ROWS,
-                    image.getHistory(at),
-                    image.getHistory(at + 1),
-                    image.getHistory(at + 2),
-                    image.getHistory(at + 3));
+        return new FoldedStories(rows, ByteString.copyFrom(saved, 0, output.getTotalBytesWritten()));
+    }
+
+    /** The stories are as of that ledger. */
+    void load(FoldedStories stories, SiteSnapshot ledger) {
+        rows = stories.rows.copy();
+        if (stories.placings.isEmpty()) {
+            adopt(ledger);
+            return;
+        }
+        placings = new Placings(ledger.getViewerCount());
+        CodedInputStream input = stories.placings.newCodedInput();
+        long wallMs = 0;
+        try {
+            for (int i = 0; i < ledger.getViewerCount(); i++) {
+                long what = what(ledger, i) + input.readSInt64();
+                wallMs += input.readSInt64();
+                long when = wallMs << WALL_SHIFT | input.readSInt64();
+                int notes = Integer.rotateRight((int) input.readSInt64(), NOTE_BITS);
+                place(ledger.getViewer(i), what, when, RowRing.pair(unsigned(ledger.getKbps(i)), unsigned(notes)));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
-    /** The ledger that the image's history leads to. */
-    private static SiteSnapshot ledgerOf(SiteImageOrBuilder image) {
-        return image.hasKept() ? image.getKept().getChain().getBase() : image.getLedger();
+    private static int keptRows(int viewers) {
+        return Math.max(MIN_ROWS, ROWS_PER_VIEWER * viewers);
     }
 
     private static boolean isInGroup(Placings placings, int at, int channel, long kbps) {

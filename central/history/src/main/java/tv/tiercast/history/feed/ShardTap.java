@@ -1,5 +1,6 @@
 package tv.tiercast.history.feed;
 
+import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -8,19 +9,17 @@ import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.core.chain.SiteFacts;
-import tv.tiercast.core.chain.Steps;
-import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.ledger.LedgerImage;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.history.feed.wire.AlarmChange;
+import tv.tiercast.history.feed.wire.DeliveredOpening;
 import tv.tiercast.history.feed.wire.DeliveredStep;
 import tv.tiercast.history.feed.wire.FeedNote;
 import tv.tiercast.history.feed.wire.OwnRefusal;
 import tv.tiercast.history.feed.wire.ShardLook;
-import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.EndedCut;
+import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.ledger.Refusal;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.SiteSet;
 
@@ -58,11 +57,19 @@ public final class ShardTap implements Chronicler {
     }
 
     @Override
-    public void onRecord(SiteRecord record, long loggedWallMs) {
-        int site = record.getSite();
-        long parent = record.getParent() == 0 ? record.getVersion() - 1 : record.getParent();
-        boolean followed = versions.get(site) == parent && spool.offer(noteOf(Steps.of(record), false, loggedWallMs));
-        if (!followed || !versions.compareAndSet(site, parent, record.getVersion())) {
+    public void onRecord(StoredStep record, long lateWallMs, long loggedWallMs) {
+        int site = record.site();
+        ByteString step = record.bytes();
+        boolean followed = versions.get(site) == record.parent()
+                && spool.offerLater(
+                        step.size(),
+                        () -> FeedNote.newBuilder()
+                                .setRecord(DeliveredStep.newBuilder()
+                                        .setSite(site)
+                                        .setStep(step)
+                                        .setLateWallMs(lateWallMs)
+                                        .setLoggedWallMs(loggedWallMs)));
+        if (!followed || !versions.compareAndSet(site, record.parent(), record.version())) {
             onLost(site);
         }
     }
@@ -70,12 +77,15 @@ public final class ShardTap implements Chronicler {
     @Override
     public void onOpening(SiteSnapshot opening, EndedCut endedCut, boolean afterLoss, long loggedWallMs) {
         int site = opening.getSite();
-        ChainStep step =
-                ChainStep.newBuilder().setOpening(opening).setEndedCut(endedCut).build();
         boolean followed = versions.get(site) != NOT_FOLLOWED
-                && spool.offerLarge(
+                && spool.offerLater(
                         BYTES_PER_VIEWER * (opening.getViewerCount() + endedCut.getPlacesCount()),
-                        () -> noteOf(step, afterLoss, loggedWallMs));
+                        () -> FeedNote.newBuilder()
+                                .setOpening(DeliveredOpening.newBuilder()
+                                        .setOpening(opening)
+                                        .setEndedCut(endedCut)
+                                        .setAfterLoss(afterLoss)
+                                        .setLoggedWallMs(loggedWallMs)));
         versions.set(site, followed ? opening.getVersion() : NOT_FOLLOWED);
     }
 
@@ -126,7 +136,7 @@ public final class ShardTap implements Chronicler {
         for (SiteView site : view.sites()) {
             SiteFacts facts = site.facts();
             if (versions.get(facts.site()) != facts.version()) {
-                boolean sent = copied < COPIED_VIEWERS_PER_TICK && !spool.isHalfFull() && copy(site.ledger());
+                boolean sent = copied < COPIED_VIEWERS_PER_TICK && !spool.isHalfFull() && copy(site.stored());
                 versions.set(facts.site(), sent ? facts.version() : NOT_FOLLOWED);
                 copied += 1 + facts.viewers();
                 look.setMissedRecords(look.getMissedRecords() || facts.version() > 0); // a new site has had none
@@ -139,7 +149,7 @@ public final class ShardTap implements Chronicler {
     @SuppressWarnings("ReferenceEquality") // a lineup is replaced when anything changes
     private boolean hasSent(Lineup lineup) {
         if (lineup != sentLineup
-                && spool.offerLarge(
+                && spool.offerLater(
                         0, // the controller holds it anyway
                         () -> FeedNote.newBuilder()
                                 .setCatalog(lineup.config().toBuilder().clearSites()))) {
@@ -148,17 +158,8 @@ public final class ShardTap implements Chronicler {
         return sentLineup != null;
     }
 
-    private boolean copy(Ledger ledger) {
-        LedgerImage image = ledger.capture();
-        return spool.offerLarge(
-                BYTES_PER_VIEWER * ledger.size(), () -> FeedNote.newBuilder().setCopy(image.toSnapshot()));
-    }
-
-    private static FeedNote.Builder noteOf(ChainStep step, boolean afterLoss, long loggedWallMs) {
-        return FeedNote.newBuilder()
-                .setStep(DeliveredStep.newBuilder()
-                        .setStep(step)
-                        .setAfterLoss(afterLoss)
-                        .setLoggedWallMs(loggedWallMs));
+    private boolean copy(StoredChain stored) {
+        return spool.offerLater(
+                stored.getSerializedSize(), () -> FeedNote.newBuilder().setCopy(stored));
     }
 }

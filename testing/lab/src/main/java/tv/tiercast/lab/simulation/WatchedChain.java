@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import tv.tiercast.checker.history.Granted;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.Stored;
+import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.CutRecord;
 import tv.tiercast.core.ledger.Ledger;
@@ -27,6 +28,7 @@ import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** What {@link ChainWatch} has seen of one site. */
 final class WatchedChain {
@@ -77,6 +79,10 @@ final class WatchedChain {
                         || (grant.hasChain() && endOf(grant.getChain()) < earlier.getValue()))) {
             problems.accept("lost write: the grant of epoch " + epoch + " lacks version " + earlier.getValue());
         }
+        String flaw = grant.hasChain() ? new Rebuild(grant.getChain()).flaw() : null;
+        if (flaw != null) {
+            problems.accept("lost write: the grant of epoch " + epoch + " cannot be rebuilt: " + flaw);
+        }
         grantByOwner.put(grant.getAsker(), grant);
         // A repeat that comes after the owner has begun to write is not what it opens the site from.
         if (!proposed.containsKey(grant.getFirstVersion())) {
@@ -90,12 +96,13 @@ final class WatchedChain {
     }
 
     void onAppend(SiteAppend append) {
-        append.getStepsList().forEach(step -> written.put(Steps.versionOf(step), step));
+        List<ChainStep> steps = Steps.parsed(append.getStepsList());
+        steps.forEach(step -> written.put(Steps.versionOf(step), step));
         SiteGrant grant = grantByOwner.get(append.getClockId());
         if (grant == null) {
             return;
         }
-        for (ChainStep step : append.getStepsList()) {
+        for (ChainStep step : steps) {
             if (step.hasOpening() && !proposed.containsKey(Steps.versionOf(step))) {
                 noteSource(grant, step.getSource(), append.getDeliveredVersion());
             }
@@ -105,7 +112,7 @@ final class WatchedChain {
 
     /** An owner that lives opens the site from the last step that it sent to the forwarder, and not from the log's end. */
     private void noteSource(SiteGrant grant, long source, long deliveredVersion) {
-        List<ChainStep> granted = grant.getChain().getTailList();
+        List<ChainStep> granted = Steps.parsed(grant.getChain().getTailList());
         boolean fromGrant = grant.hasChain()
                 ? source == endOf(grant.getChain())
                         || (!granted.isEmpty() && source == granted.get(0).getSource())
@@ -124,8 +131,8 @@ final class WatchedChain {
             writeGranted(
                     grant.getOwner().getEpoch(),
                     decisionsOf(StoredChain.newBuilder()
-                            .setBase(step.getOpening())
-                            .addAllTail(tail)
+                            .setSnapshot(step.getOpening().toByteString())
+                            .addAllTail(Steps.encoded(List.copyOf(tail)))
                             .build()));
         }
     }
@@ -142,9 +149,6 @@ final class WatchedChain {
         }
         if (receipt.hasDeclared()) {
             onDeclared(receipt.getDeclared());
-        }
-        if (receipt.getMiscounted()) {
-            problems.accept("its owner's counts are not those of a replica's ledger");
         }
         switch (receipt.getBroken()) {
             case HISTORY_LOST -> {
@@ -195,20 +199,24 @@ final class WatchedChain {
         }
     }
 
+    private static SiteSnapshot baseOf(StoredChain chain) {
+        return new Rebuild(chain).delivered().snapshot();
+    }
+
     private static long endOf(StoredChain chain) {
-        return chain.getTailList().stream()
+        return Steps.parsed(chain.getTailList()).stream()
                 .mapToLong(Steps::versionOf)
-                .reduce(chain.getBase().getVersion(), Math::max);
+                .reduce(baseOf(chain).getVersion(), Math::max);
     }
 
     private List<Decision> decisionsOf(StoredChain chain) {
-        Ledger ledger = Ledger.fromSnapshot(chain.getBase());
+        Ledger ledger = Ledger.fromSnapshot(baseOf(chain));
         List<Decision> decisions = new ArrayList<>();
         decisions.add(Decision.newBuilder()
-                .setSnapshot(chain.getBase())
+                .setSnapshot(baseOf(chain))
                 .setBudgetKbps(ledger.budgetKbps())
                 .build());
-        for (ChainStep step : chain.getTailList()) {
+        for (ChainStep step : Steps.parsed(chain.getTailList())) {
             Decision.Builder decision = Decision.newBuilder();
             if (step.hasOpening()) {
                 ledger = Ledger.fromSnapshot(step.getOpening());

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.SiteSteward;
-import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -225,7 +225,7 @@ final class SyntheticSite implements SyntheticWorld {
 
     @Override
     public void send(SiteAppend append, boolean repeat) {
-        append.getStepsList().forEach(step -> stores.onSent(Steps.versionOf(step), lane.nowNanos()));
+        append.getStepsList().forEach(step -> stores.onSent(new StoredStep(step).version(), lane.nowNanos()));
         lane.tally().appends++;
         lane.tally().repeats += repeat ? 1 : 0;
         lane.links().toLeader(header().setAppend(append).build());
