@@ -1,6 +1,5 @@
 package tv.tiercast.controller.link;
 
-import tv.tiercast.protocol.site.Question;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Collection;
 import java.util.List;
@@ -20,6 +19,7 @@ import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Echo;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.Question;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;

@@ -263,7 +263,12 @@ public final class ControllerLink extends BatchedLink<FromSite> {
                     FromSite.newBuilder().setSite(site).setHadRevision(revision).build()));
             revisions.clear();
             flushPosts();
-            post(AgentFrame.newBuilder().setQuestion(Question.newBuilder().setShards(controllers.shardBits()).setHeardMs(echoes.controllerMs())), onLink);
+            post(
+                    AgentFrame.newBuilder()
+                            .setQuestion(Question.newBuilder()
+                                    .setShards(controllers.shardBits())
+                                    .setHeardMs(echoes.controllerMs())),
+                    onLink);
             if (!onLink) {
                 echoes.onAsked(nowMs);
             }
