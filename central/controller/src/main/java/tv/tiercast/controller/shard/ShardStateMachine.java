@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +99,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     @Override
     public ShardPresence presence() {
         boolean stuck = replica.loop().nowMs() - tickedMs > STUCK_MS;
-        return stuck ? presence.toBuilder().setServed(false).setBusy(true).build() : presence;
+        return stuck ? presence.toBuilder().setServed(false).build() : presence;
     }
 
     /** As of its loop's last turn, since a query should wait for a slow shard. Any thread may call it. */
@@ -123,11 +124,13 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     }
 
     @Override
-    public void repeatRevision(AgentLink link, int id) {
+    public void repeatRevisions(AgentLink link, Collection<Integer> ids) {
         post.after(0, () -> {
-            StoredSite site = removed ? null : sites.find(id);
-            if (site != null) {
-                site.repeatRevision(link);
+            for (int id : ids) {
+                StoredSite site = removed ? null : sites.find(id);
+                if (site != null) {
+                    site.repeatRevision(link);
+                }
             }
         });
     }
@@ -307,9 +310,8 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         }
         presence = presence.toBuilder()
                 .setCommitMs(leadership == null ? 0 : leadership.commitMs())
-                .setBusy(turnTimes.longestMs(post.nowMs()) >= BUSY_TURN_MS)
                 .build();
-        sites.setBusy(presence.getBusy());
+        sites.setBusy(turnTimes.longestMs(post.nowMs()) >= BUSY_TURN_MS);
         long tickMs = post.nowMs();
         tickedMs = tickMs;
         post.after(0, () -> turnTimes.add(post.nowMs() - tickMs, post.nowMs()));
