@@ -13,6 +13,7 @@ A model reviewer's prototypes on loopback had already chosen UDP: a leader's p99
 | Netty's `recvmmsg` on one thread, which also answers questions | At full size it took 0.3 cores. | Several sockets. The lock on each agent already allows them. |
 | A shard seals and sends its own receipts, one `sendto` each | It wakes no thread, and spreads over the shards. | Handing them to the port's thread for `sendmmsg`. We did not measure it. In our profile nearly all of a send was UDP's and IP's work, and not the system call's. |
 | Always send the datagram, and in doubt copy it onto the link | No mode to switch, and no probe of its own. | Falling back to the link alone, which at 70% loss would leave the one way that works. |
+| Only the controller's word that it has seen our counter ends a doubt | A model tester blocked UDP upwards alone. The answers to the link's copies came by datagram too and ended each doubt, so requests took 405 ms at the median, against 16 with both ways blocked. | Taking any datagram for proof, as we first did. |
 | An unproved address gets only its cookie | The cookie's datagram is the smallest there is. | Counting credit, as QUIC does. It saves one round trip after a NAT has changed its mind. |
 | The simulation's seal hides nothing | Its links do not either, so the taps that watch the chain and plant bugs see datagrams unchanged. | Real AES in every seed. `SealedChannelTest` has the real one. |
 
@@ -25,7 +26,7 @@ It replaces the inquiries, the hedges and the two rules for [busy controllers](b
 - **A datagram repeats the unanswered steps that it has room for.** A row has about 60 bytes, so most losses in a burst are mended by the next append, with no timer.
 - **The first version moved the whole tail onto the link once it outgrew a datagram.** At full size, slow answers then grew the tails, and the links' threads rose from 0.35 to 0.80 cores in the burst while the port's stayed at 0.33. Now only a step that is too large by itself, or a long repeat, takes the link.
 - **It also kept four appends under way at any wait.** By Little's law, 3,000 sites then keep 12,000 in the shards' queues, and the burst's median was 578 ms. Now two go in a round trip once the wait has doubled.
-- **It cannot tell a queue from a disk that has become slow,** as the old rule did from the leader's word. Behind such a disk a request waits a quarter of a round trip longer, on average. We took that for one rule in place of three.
+- **We had dropped the leader's word on its disks,** to have one rule. Requests then gathered behind a slow disk and missed its next sync, and `SlowSyncTest` failed. The disks' time is now taken off each wait.
 - **Gathering starved requests at first.** Budgets never wait, so a restless limit kept renewing the gap. The chain's fuzzer found it in 3 of 4,000 seeds. Gathered work now joins any append that goes anyway.
 - **A wait for a receipt that followed the newest round trip had no cap.** One echo that was 10 s old then put the next repeat off for 15 s.
 - One hedge came back: every other repeat goes round a leader that has said nothing since, because `RequestsTest` wants a request through within 90 ms.
@@ -45,6 +46,8 @@ These are seconds from the news until a site had fitted, with 70% of the packets
 We had first ended the keys as soon as a new link opened. Under such loss a handshake sometimes gets through and the frame with the keys does not, which by our reading was the monitor's 1.0 s.
 The repeats were first keyed to unanswered posts. On starved controllers every agent had those, and the profile showed the repeats at work where nothing was lost. They now go by gaps in the counters, which a slow controller does not leave.
 
+The tester also found that a controller ended the keys when it dropped a link for 10 s of silence, so they outlived only a link that was reset.
+
 The same gaps raise `control_loss`. It rose at all 24 sites. Nothing can see a missing priority before packets are lost, since the mark arrives whether or not a router heeds it.
 
 ## Controllers alone
@@ -53,5 +56,6 @@ MEASUREMENTS
 
 ## What is left
 
+- A path that drops only the larger datagrams raises no alarm, and each append then waits for its third repeat. With a limit of 150 bytes, the tester saw 214 ms at the median.
 - A site whose declarations outgrow a datagram gets its revisions by the link alone.
 - Jitter in the agents' redialling of their forwarder made `LostFallbackTest` fail, so only links to controllers have it. That shows a race which was there before: a restarted owner does not wait for a standby that has yet to dial a restarted forwarder.

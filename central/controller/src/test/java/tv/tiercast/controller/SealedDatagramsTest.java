@@ -129,6 +129,16 @@ class SealedDatagramsTest {
     }
 
     @Test
+    void keysOutliveALinkThatHasOnlyFallenSilent() {
+        for (int i = 0; i < 5; i++) {
+            assertThat(isAnswered(first, home)).isTrue();
+            cluster.run(10_000);
+        }
+
+        assertThat(counted("agents_dropped_total")).isEqualTo(1);
+    }
+
+    @Test
     void keysEndWithTheNextHandshake() {
         assertThat(isAnswered(first, home)).isTrue();
         first.link.abort();

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * packets of TCP, and waits behind no lost one. Each direction has its own key, and counts its nonces.
  *
  * <pre>
- * kind (1) | channel's id (8) | counter (8) | sealed: cookie (8), frame | tag (16)
+ * kind (1) | channel's id (8) | counter (8) | sealed: cookie (8), newest counter that was opened (8), frame | tag (16)
  * </pre>
  *
  * Any thread may seal, and one may open.
@@ -23,19 +23,24 @@ public final class SealedChannel {
     private static final int ID_AT = 1;
     private static final int COUNTER_AT = ID_AT + Long.BYTES;
     private static final int COOKIE_AT = COUNTER_AT + Long.BYTES;
-    public static final int FRAME_AT = COOKIE_AT + Long.BYTES;
+    private static final int SEEN_AT = COOKIE_AT + Long.BYTES;
+    public static final int FRAME_AT = SEEN_AT + Long.BYTES;
     private static final int EMPTY_BYTES = FRAME_AT + Sealer.TAG_BYTES;
     public static final int MAX_FRAME_BYTES = MAX_BYTES - EMPTY_BYTES;
 
-    /** @param skipped how many were sent between the newest so far and this one; negative if this has been overtaken */
+    /**
+     * @param seen the newest of our counters that its sender had opened
+     * @param skipped how many were sent between the newest so far and this one; negative if this has been overtaken
+     */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Opened(long cookie, byte[] frame, long skipped) {}
+    public record Opened(long cookie, long seen, byte[] frame, long skipped) {}
 
     private final long id;
     private final Sealer outward;
     private final Sealer inward;
     private final ReplayWindow window = new ReplayWindow();
     private long sent;
+    private volatile long seen;
 
     public SealedChannel(long id, Sealer outward, Sealer inward) {
         this.id = id;
@@ -56,13 +61,18 @@ public final class SealedChannel {
         return id;
     }
 
+    /** The counter of the last that it has sealed. */
+    public synchronized long sent() {
+        return sent;
+    }
+
     public synchronized byte[] seal(long cookie, byte[] frame) {
         byte[] data = new byte[EMPTY_BYTES + frame.length];
         ByteBuffer.wrap(data)
                 .put(KIND)
                 .putLong(id)
                 .putLong(++sent)
-                .putLong(cookie)
+                .putLong(cookie).putLong(seen)
                 .put(frame);
         outward.seal(sent, data, COOKIE_AT, FRAME_AT + frame.length);
         return data;
@@ -79,6 +89,7 @@ public final class SealedChannel {
             return null;
         }
         byte[] frame = Arrays.copyOfRange(data, FRAME_AT, length - Sealer.TAG_BYTES);
-        return new Opened(fields.getLong(COOKIE_AT), frame, window.take(counter));
+        seen = Math.max(seen, counter);
+        return new Opened(fields.getLong(COOKIE_AT), fields.getLong(SEEN_AT), frame, window.take(counter));
     }
 }

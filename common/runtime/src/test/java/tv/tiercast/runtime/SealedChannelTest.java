@@ -65,6 +65,7 @@ class SealedChannelTest {
         assertThat(open(far, near.seal(0, FRAME)).skipped()).isEqualTo(2);
         assertThat(open(far, first).skipped()).isNegative();
         assertThat(open(far, near.seal(0, FRAME)).skipped()).isZero();
+        assertThat(open(near, far.seal(0, FRAME)).seen()).isEqualTo(4);
     }
 
     @Test

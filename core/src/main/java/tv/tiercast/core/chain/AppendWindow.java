@@ -36,7 +36,7 @@ final class AppendWindow {
     private double deviationMs;
 
     private long lastWaitMs;
-    private long shortestWaitMs = LONGEST_USUAL_MS;
+    private long shortestWaitMs;
     private int repeats;
 
     AppendWindow(long seed) {
@@ -68,28 +68,35 @@ final class AppendWindow {
             unanswered.removeFirst();
         }
         lastWaitMs = Math.min(waitedMs, LONGEST_USUAL_MS);
-        shortestWaitMs = Math.min(shortestWaitMs, lastWaitMs);
         if (Double.isNaN(usualMs)) {
             usualMs = lastWaitMs;
+            shortestWaitMs = lastWaitMs;
         }
+        shortestWaitMs = Math.min(shortestWaitMs, lastWaitMs);
         // One pause must not slow the repeats of the next seconds.
-        double errorMs = Math.min(lastWaitMs - usualMs, 2 * lateAfterMs() + 1);
+        double errorMs = Math.min(lastWaitMs - usualMs, 2.0 * lateAfterMs() + 1);
         usualMs += errorMs / 8;
         deviationMs += (Math.abs(errorMs) - deviationMs) / 4;
     }
 
-    /** The site time before which routine work should gather. Behind a late answer, each gap is twice the last. */
-    long gathersUntilMs() {
+    /**
+     * The site time before which routine work should gather. Behind a late answer, each gap is twice the last.
+     *
+     * @param diskMs does not count, since a slow disk takes any number of appends in one sync, which gathering could only miss
+     */
+    long gathersUntilMs(long diskMs) {
         if (unanswered.isEmpty()) {
             return 0;
         }
         long lastMs = unanswered.getLast().atMs;
         long spanMs = lastMs - unanswered.getFirst().atMs;
-        boolean queued = lastWaitMs > 2 * shortestWaitMs + QUEUED_MS;
-        long shareMs = queued
-                ? lastWaitMs / 2
-                : unanswered.size() < FREE_APPENDS ? 0 : Math.max(spanMs, lastWaitMs) / FREE_APPENDS;
-        long gapMs = Math.max(shareMs, spanMs - lateAfterMs());
+        long waitMs = lastWaitMs - diskMs;
+        long gapMs = Math.max(0, spanMs - Math.max(lateAfterMs(), shortestWaitMs + diskMs));
+        if (waitMs > 2 * shortestWaitMs + QUEUED_MS) {
+            gapMs = Math.max(gapMs, waitMs / 2);
+        } else if (unanswered.size() >= FREE_APPENDS) {
+            gapMs = Math.max(gapMs, Math.max(spanMs - diskMs, waitMs) / FREE_APPENDS);
+        }
         return gapMs == 0 ? 0 : lastMs + gapMs;
     }
 

@@ -95,7 +95,7 @@ final class Appender {
 
     /** See {@link AppendWindow#gathersUntilMs}. Work may join an append that goes anyway, or a restless budget would starve it. */
     long gathersUntilMs() {
-        return lastVersion > sentVersion ? 0 : window.gathersUntilMs();
+        return lastVersion > sentVersion ? 0 : window.gathersUntilMs(world.diskMs());
     }
 
     /** Takes the step of the {@link #nextVersion}, which voids all that follow its parent. */

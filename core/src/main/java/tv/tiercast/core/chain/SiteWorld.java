@@ -81,6 +81,11 @@ public interface SiteWorld {
     /** The least time for which a message of this size may go unanswered before it is sent again. */
     long patienceMs(int bytes);
 
+    /** How long the leader's disks take over a commit; 0 if it is too busy to tell. */
+    default long diskMs() {
+        return 0;
+    }
+
     /** Whether storing takes so long that the {@link #measurements} lack reports which a plan needs. */
     default boolean outlastsReports() {
         return false;

@@ -38,6 +38,7 @@ class AppenderTest {
             Reflection.newProxy(SiteWorld.class, (proxy, method, arguments) -> switch (method.getName()) {
                 case "send" -> take((SiteAppend) arguments[0], (Carriage) arguments[1]);
                 case "nowMs" -> nowMs;
+                case "diskMs" -> 0L;
                 default -> PATIENCE_MS;
             });
 

@@ -1,5 +1,7 @@
 package tv.tiercast.agent;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -35,10 +37,12 @@ class LongTailTest extends SiteThatPlans {
         assertThat(askers).allMatch(asker -> !asker.session.busy());
     }
 
-    @Test
-    void theyGatherBehindASlowLeader() {
+    @ParameterizedTest
+    @CsvSource({"false, 10", "true, 2"})
+    void theyGatherBehindABusyLeaderButNotBehindSlowDisks(boolean busy, int appends) {
         controllers.commitMs = 400;
         controllers.announcedCommitMs = 400;
+        controllers.busy = busy;
         List.of(6, 7, 8).forEach(viewer::tune);
 
         List<Player> askers = askTenTimes();
@@ -47,7 +51,7 @@ class LongTailTest extends SiteThatPlans {
         assertThat(askers).allMatch(asker -> !asker.session.busy());
         assertThat(controllers.appends)
                 .filteredOn(append -> append.getStepsCount() > 0)
-                .hasSizeLessThanOrEqualTo(5);
+                .hasSize(appends);
     }
 
     private List<Player> askTenTimes() {

@@ -125,6 +125,7 @@ final class ScriptedControllers {
     long echoHeldMs;
 
     long announcedCommitMs;
+    boolean busy;
     long clockAheadMs;
     boolean served = true;
     boolean grantsClaims = true;
@@ -524,7 +525,7 @@ final class ScriptedControllers {
                         .addShards(ShardPresence.newBuilder()
                                 .setTerm(term)
                                 .setLeader(leader)
-                                .setCommitMs(announcedCommitMs)
+                                .setCommitMs(announcedCommitMs).setBusy(busy)
                                 .setServed(served)));
         if (echoes) {
             frame.getEchoBuilder()

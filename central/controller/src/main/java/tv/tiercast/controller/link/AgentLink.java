@@ -236,6 +236,16 @@ public final class AgentLink {
         }
     }
 
+    /** Its datagrams may still pass, so its keys stay. */
+    void dropLink(String cause) {
+        if (isLinked()) {
+            LOG.warn("Dropping the link from {}: {}", link.peer().name(), cause);
+            counters.count(Counter.AGENTS_DROPPED);
+            onClosed();
+        }
+        link.abort();
+    }
+
     void close() {
         open = false;
         link.close();

@@ -147,7 +147,7 @@ final class LinkLane implements LinkHandler {
         }
         // Counted in rounds, so that our own pause drops nobody.
         if (++agent.silentRounds > SiteProtocol.DEAD_LINK_MS / ROUND_MS) {
-            agent.drop("it has been silent for " + SiteProtocol.DEAD_LINK_MS / 1000 + " s");
+            agent.dropLink("it has been silent for " + SiteProtocol.DEAD_LINK_MS / 1000 + " s");
         }
     }
 

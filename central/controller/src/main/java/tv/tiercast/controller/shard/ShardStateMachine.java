@@ -99,7 +99,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     @Override
     public ShardPresence presence() {
         boolean stuck = replica.loop().nowMs() - tickedMs > STUCK_MS;
-        return stuck ? presence.toBuilder().setServed(false).build() : presence;
+        return stuck ? presence.toBuilder().setServed(false).setBusy(true).build() : presence;
     }
 
     /** As of its loop's last turn, since a query should wait for a slow shard. Any thread may call it. */
@@ -310,8 +310,9 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         }
         presence = presence.toBuilder()
                 .setCommitMs(leadership == null ? 0 : leadership.commitMs())
+                .setBusy(turnTimes.longestMs(post.nowMs()) >= BUSY_TURN_MS)
                 .build();
-        sites.setBusy(turnTimes.longestMs(post.nowMs()) >= BUSY_TURN_MS);
+        sites.setBusy(presence.getBusy());
         long tickMs = post.nowMs();
         tickedMs = tickMs;
         post.after(0, () -> turnTimes.add(post.nowMs() - tickMs, post.nowMs()));

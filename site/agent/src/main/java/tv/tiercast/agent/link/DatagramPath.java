@@ -2,7 +2,6 @@ package tv.tiercast.agent.link;
 
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.DatagramKeys;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Identity;
@@ -10,23 +9,12 @@ import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.SealedChannel;
 
 /**
- * A lane's sealed datagrams to and from one controller, and whether they pass. All that is posted gets an answer, so a
- * silence puts the path in doubt. The keys outlive the link that brought them.
+ * A lane's sealed datagrams to and from one controller, and whether they pass. The keys outlive the link that brought them.
  */
 final class DatagramPath {
-    /** A silence is doubted once it is so much longer than twice the recent longest. That leaves time to renew a lease by the link,
-     * and spares a controller that is only slow the copies. */
-    private static final long DOUBT_MS = 100;
-
-    private static final long LONGEST_USUAL_WAIT_MS = 1_000;
-
     /** A NAT that changes our address with each datagram must not set off an endless exchange of cookies. */
     private static final long COOKIES_EVERY_MS = 50;
 
-    /** The link has spoken after so many datagrams in a row that got no answer. */
-    private static final int MISSED_IF_BLOCKED = 16;
-
-    private static final long NEVER = Long.MAX_VALUE;
     private static final byte[] NO_FRAME = {};
 
     private record Keys(SealedChannel channel, InetSocketAddress to, Identity peer, long sinceMs) {}
@@ -39,11 +27,7 @@ final class DatagramPath {
     private boolean ofFormerLink;
     private long cookie;
     private long cookieMs;
-    private boolean hasPassed;
-    private long unansweredSinceMs = NEVER;
-    private long longestWaitMs;
-    private boolean sentSinceLinkSpoke;
-    private int missed;
+    private DatagramDoubt doubt = new DatagramDoubt();
 
     DatagramPath(Network network, DatagramPort port, SiteClock clock, ControlLoss loss) {
         this.network = network;
@@ -70,9 +54,7 @@ final class DatagramPath {
         keys = null;
         cookie = 0;
         cookieMs = 0;
-        hasPassed = false;
-        missed = 0;
-        unansweredSinceMs = NEVER;
+        doubt = new DatagramDoubt();
     }
 
     /** The keys serve on until the new link has brought its own, which takes long on a congested uplink. */
@@ -96,7 +78,7 @@ final class DatagramPath {
 
     /** Whether what is posted should take the link too. */
     boolean isInDoubt() {
-        return !hasPassed || ofFormerLink || silentForMs() > DOUBT_MS + 2 * longestWaitMs;
+        return ofFormerLink || doubt.stands(clock.nowMs());
     }
 
     /** See {@link ControlLoss#isUnderWay}. */
@@ -105,26 +87,19 @@ final class DatagramPath {
     }
 
     void onLinkSpoke() {
-        missed += sentSinceLinkSpoke && missed < MISSED_IF_BLOCKED ? 1 : 0;
-        sentSinceLinkSpoke = false;
+        doubt.onLinkSpoke(clock.nowMs());
     }
 
-    /** Whether only the link reaches the controller. */
+    /** Whether only the link reaches the controller in time. */
     boolean isBlocked() {
-        return missed == MISSED_IF_BLOCKED && silentForMs() > SiteProtocol.CUT_OFF_MS;
-    }
-
-    /** Since the first datagram that nothing has followed from the controller. */
-    private long silentForMs() {
-        return unansweredSinceMs == NEVER ? 0 : clock.nowMs() - unansweredSinceMs;
+        return doubt.hasLasted(clock.nowMs());
     }
 
     /** Without keys, it is lost. */
     void send(byte[] frame) {
         if (hasKeys() && keys != null) {
-            unansweredSinceMs = Math.min(unansweredSinceMs, clock.nowMs());
-            sentSinceLinkSpoke = true;
             port.sendAtOnce(keys.to, keys.channel.seal(cookie, frame));
+            doubt.onSent(keys.channel.sent(), clock.nowMs());
         }
     }
 
@@ -139,10 +114,7 @@ final class DatagramPath {
             onCookie(opened.cookie());
             return null;
         }
-        hasPassed = true;
-        missed = 0;
-        longestWaitMs = Math.max(longestWaitMs * 3 / 4, Math.min(LONGEST_USUAL_WAIT_MS, silentForMs()));
-        unansweredSinceMs = NEVER;
+        doubt.onSeen(opened.seen(), clock.nowMs());
         return opened.frame().length == 0 ? null : opened.frame();
     }
 

@@ -115,6 +115,11 @@ public final class ShardRoute {
         return route == null ? 0 : commitMs() + route.link().echoes.roundTrips().newestMs();
     }
 
+    /** See {@link SiteWorld#diskMs}. */
+    public long diskMs() {
+        return route == null || route.link().presence(number).getBusy() ? 0 : commitMs();
+    }
+
     private long commitMs() {
         return route == null ? 0 : route.link().presence(number).getCommitMs();
     }

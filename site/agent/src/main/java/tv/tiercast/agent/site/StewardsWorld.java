@@ -145,6 +145,11 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
+    public long diskMs() {
+        return site.shard().diskMs();
+    }
+
+    @Override
     public long patienceMs(int bytes) {
         return records.courier.patienceMs(bytes);
     }

@@ -229,6 +229,11 @@ final class SyntheticSite implements SyntheticWorld {
     }
 
     @Override
+    public long diskMs() {
+        return lane.shardOf(id).diskMs();
+    }
+
+    @Override
     public void send(SiteClaim claim) {
         courier.sendClaim(withKept(header())
                 .setClockId(claim.getOwner().getClockId())

@@ -57,7 +57,7 @@ class OverloadedControllersTest {
                   - {at_s: 1.1, do: pause, node: all-controllers, for_s: 0.4, every_s: 0.44, times: 40}
                 """);
 
-        assertThat(run.figure("/tune_ms/max")).as("they were overloaded").isGreaterThan(2_000);
+        assertThat(run.figure("/tune_ms/max")).as("it waited out two pauses").isGreaterThan(800);
         assertNoFailover(run);
     }
 

@@ -1,0 +1,74 @@
+package tv.tiercast.agent.link;
+
+import tv.tiercast.protocol.SiteProtocol;
+
+/**
+ * Whether datagrams get to one controller and back in time. All that is posted gets an answer, and that names the newest
+ * counter which the controller has seen. Any other datagram proves nothing, since it may answer a copy on the link.
+ */
+final class DatagramDoubt {
+    /**
+     * A wait is doubted once it is so much longer than twice the recent longest. That leaves time to renew a lease by the link,
+     * and spares a controller that is only slow the copies.
+     */
+    private static final long DOUBT_MS = 100;
+
+    private static final long LONGEST_USUAL_WAIT_MS = 1_000;
+
+    /** The link has spoken after so many datagrams in a row that were in doubt. */
+    private static final int MISSED_IF_LASTING = 16;
+
+    private static final int REMEMBERED = 32;
+
+    private final long[] sentMs = new long[REMEMBERED];
+    private long sent;
+    private long seen;
+
+    /** When the oldest was sent that the controller has not seen, if there is one. */
+    private long unseenSinceMs;
+
+    private long longestWaitMs;
+    private boolean sentSinceLinkSpoke;
+    private int missed;
+    private long firstMissedMs;
+
+    void onSent(long counter, long nowMs) {
+        unseenSinceMs = seen == sent ? nowMs : unseenSinceMs;
+        sent = counter;
+        sentMs[(int) (counter % REMEMBERED)] = nowMs;
+        sentSinceLinkSpoke = true;
+    }
+
+    void onSeen(long counter, long nowMs) {
+        if (counter <= seen || counter > sent) {
+            return;
+        }
+        // A wait that the link has beaten is the path's, and not the controller's.
+        long waitMs = missed > 0 ? 0 : Math.min(LONGEST_USUAL_WAIT_MS, nowMs - unseenSinceMs);
+        longestWaitMs = Math.max(longestWaitMs * 3 / 4, waitMs);
+        seen = counter;
+        unseenSinceMs = sentMs[(int) ((Math.max(seen, sent - REMEMBERED) + 1) % REMEMBERED)];
+        missed = stands(nowMs) ? missed : 0;
+    }
+
+    void onLinkSpoke(long nowMs) {
+        if (sentSinceLinkSpoke && isOverdue(nowMs)) {
+            firstMissedMs = missed == 0 ? nowMs : firstMissedMs;
+            missed = Math.min(MISSED_IF_LASTING, missed + 1);
+            longestWaitMs = 0;
+        }
+        sentSinceLinkSpoke = false;
+    }
+
+    boolean stands(long nowMs) {
+        return seen == 0 || isOverdue(nowMs);
+    }
+
+    boolean hasLasted(long nowMs) {
+        return missed == MISSED_IF_LASTING && nowMs - firstMissedMs > SiteProtocol.CUT_OFF_MS;
+    }
+
+    private boolean isOverdue(long nowMs) {
+        return seen < sent && nowMs - unseenSinceMs > DOUBT_MS + 2 * longestWaitMs;
+    }
+}

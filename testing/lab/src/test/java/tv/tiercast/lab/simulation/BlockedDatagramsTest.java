@@ -1,0 +1,123 @@
+package tv.tiercast.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.lab.summary.Summary;
+import tv.tiercast.protocol.site.AgentFrame;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimNetwork.DatagramFaults;
+import tv.tiercast.simulator.World;
+
+/** From the sixth second on, one of the two ways between agents and controllers fails. The checker excuses nothing. */
+class BlockedDatagramsTest {
+    private static final String FLEET = """
+            duration_s: 24
+            round_trip_ms: 10
+            sites: {count: 2, viewers: 30, spread: 0}
+            links: {phone: fiber, tablet: fiber, tv: fiber}
+            reports: {lost: 0, late: 0}
+            turnover_per_hour: 0
+            """;
+    private static final String ZAPPING = FLEET + "zaps_per_hour: 600\n";
+    private static final Duration FAILS_AFTER = Duration.ofSeconds(6);
+
+    private final Set<String> concerns = new HashSet<>();
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void theLinkServesAsWellWithAnAlarm(boolean upwards, boolean downwards) {
+        JsonNode summary = play(ZAPPING, world -> world.network()
+                .tapDatagrams((from, to, bytes) ->
+                        (upwards && isController(to)) || (downwards && isController(from)) ? null : bytes));
+
+        assertServedByTheLink(summary);
+    }
+
+    @Test
+    void soItDoesWhenDatagramsComeSecondsLate() {
+        JsonNode summary = play(ZAPPING, world -> world.network()
+                .setSealedFaults(new DatagramFaults(0, 0, 1, Duration.ofSeconds(60))));
+
+        assertServedByTheLink(summary);
+    }
+
+    @Test
+    void aSoundPathRaisesNoAlarm() {
+        play(ZAPPING, world -> {});
+
+        assertThat(concerns).doesNotContain("datagrams_blocked", "control_loss");
+    }
+
+    @Test
+    void anOperatorsCutCrossesAnUplinkThatNoLinkSurvives() {
+        SplittableRandom random = new SplittableRandom(1);
+        String scenario = FLEET + """
+                zaps_per_hour: 0
+                events: [{at_s: 19, do: budget, to_share_of_need: 0.3}]
+                """;
+        JsonNode summary = play(scenario, world -> {
+            long untilMs = world.nowMs() + 19_000;
+            world.network().tapLinks((from, to, frame) -> world.nowMs() < untilMs && isDownwards(from, to) ? null : frame);
+            world.network()
+                    .tapDatagrams((from, to, bytes) ->
+                            world.nowMs() < untilMs && isDownwards(from, to) && random.nextDouble() < 0.7 ? null : bytes);
+        });
+
+        assertThat(summary.at("/fallbacks/sites").asInt()).isEqualTo(2);
+        assertThat(summary.requiredAt("/over_budget_ms/max").asDouble()).isLessThan(1_000);
+        assertThat(concerns).contains("control_loss");
+    }
+
+    private void assertServedByTheLink(JsonNode summary) {
+        assertThat(summary.requiredAt("/tune_ms/p50").asDouble()).isLessThan(30);
+        assertThat(summary.requiredAt("/tune_ms/max").asDouble()).isLessThan(400);
+        assertThat(summary.at("/requests/refused_by_reason/CUT_OFF").asInt()).isZero();
+        assertThat(summary.at("/failovers/agent_takeovers").asInt()).isZero();
+        assertThat(concerns).contains("datagrams_blocked");
+    }
+
+    private JsonNode play(String scenario, Consumer<World> failure) {
+        HistoryStore store = HistoryStore.inMemory();
+        Simulation simulation = new Simulation(Plot.of(1, scenario), store);
+        World world = simulation.world();
+        world.network().tapFrames(this::noteConcerns);
+        world.after(FAILS_AFTER, () -> failure.accept(world));
+        assertThat(simulation.run().problems()).isEmpty();
+        return Summary.of(History.open(store), Map.of()).toJson();
+    }
+
+    private byte[] noteConcerns(Machine from, Machine to, byte[] frame) {
+        try {
+            if (isDownwards(to, from)) {
+                AgentFrame.parseFrom(frame).getMessagesList().stream()
+                        .flatMap(message -> message.getSummary().getVitalsList().stream())
+                        .flatMap(vitals -> vitals.getConcernsList().stream())
+                        .forEach(concern -> concerns.add(concern.getName()));
+            }
+            return frame;
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private static boolean isDownwards(Machine from, Machine to) {
+        return isController(from) && to.name().matches("(agent|standby).*");
+    }
+
+    private static boolean isController(Machine machine) {
+        return machine.name().startsWith("controller");
+    }
+}
