@@ -309,7 +309,6 @@ class DeclarationTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aCutDoesNotWaitOutTheUsualSilenceOfAHungLeader(boolean byLink) {
-        cluster.run(50); // for the followers to learn of the site's load, by which they know a cut
         cluster.controllers.get(leader).pause();
         if (byLink) {
             agent.capacityKbps = CUT_KBPS;
