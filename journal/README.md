@@ -115,6 +115,7 @@ Read these first. They shaped the product most.
 - [reading-shapers](reading-shapers.md): Only the shapers on TV's own way count, and how a switch's rows are followed.
 - [freshness-gate](freshness-gate.md): The agent holds back a record whose measurements have expired, and asks for a mend.
 - [noticing-a-cut-off](noticing-a-cut-off.md): A site holds requests back early, and refuses them later.
+- [liveness-by-work](liveness-by-work.md): Agents ask for signs of life only when no receipt brings one, and ask a slow controller less.
 - [requests-across-restarts](requests-across-restarts.md): An agent never carries out a request that was made under another.
 - [remembering-leaves](remembering-leaves.md): The ledger keeps the keys of recent leaves, so any agent gives a retry the same answer.
 - [several-agent-failures](several-agent-failures.md): Viewers check in with every standby, and silence carries over takeovers.
