@@ -72,7 +72,8 @@ public final class SealedChannel {
                 .put(KIND)
                 .putLong(id)
                 .putLong(++sent)
-                .putLong(cookie).putLong(seen)
+                .putLong(cookie)
+                .putLong(seen)
                 .put(frame);
         outward.seal(sent, data, COOKIE_AT, FRAME_AT + frame.length);
         return data;

@@ -525,7 +525,8 @@ final class ScriptedControllers {
                         .addShards(ShardPresence.newBuilder()
                                 .setTerm(term)
                                 .setLeader(leader)
-                                .setCommitMs(announcedCommitMs).setBusy(busy)
+                                .setCommitMs(announcedCommitMs)
+                                .setBusy(busy)
                                 .setServed(served)));
         if (echoes) {
             frame.getEchoBuilder()

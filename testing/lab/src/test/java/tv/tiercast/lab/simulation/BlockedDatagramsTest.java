@@ -39,17 +39,19 @@ class BlockedDatagramsTest {
     @ParameterizedTest
     @CsvSource({"true, false", "false, true", "true, true"})
     void theLinkServesAsWellWithAnAlarm(boolean upwards, boolean downwards) {
-        JsonNode summary = play(ZAPPING, world -> world.network()
-                .tapDatagrams((from, to, bytes) ->
-                        (upwards && isController(to)) || (downwards && isController(from)) ? null : bytes));
+        JsonNode summary = play(
+                ZAPPING,
+                world -> world.network()
+                        .tapDatagrams((from, to, bytes) ->
+                                (upwards && isController(to)) || (downwards && isController(from)) ? null : bytes));
 
         assertServedByTheLink(summary);
     }
 
     @Test
     void soItDoesWhenDatagramsComeSecondsLate() {
-        JsonNode summary = play(ZAPPING, world -> world.network()
-                .setSealedFaults(new DatagramFaults(0, 0, 1, Duration.ofSeconds(60))));
+        JsonNode summary = play(
+                ZAPPING, world -> world.network().setSealedFaults(new DatagramFaults(0, 0, 1, Duration.ofSeconds(60))));
 
         assertServedByTheLink(summary);
     }
@@ -70,10 +72,13 @@ class BlockedDatagramsTest {
                 """;
         JsonNode summary = play(scenario, world -> {
             long untilMs = world.nowMs() + 19_000;
-            world.network().tapLinks((from, to, frame) -> world.nowMs() < untilMs && isDownwards(from, to) ? null : frame);
+            world.network()
+                    .tapLinks((from, to, frame) -> world.nowMs() < untilMs && isDownwards(from, to) ? null : frame);
             world.network()
                     .tapDatagrams((from, to, bytes) ->
-                            world.nowMs() < untilMs && isDownwards(from, to) && random.nextDouble() < 0.7 ? null : bytes);
+                            world.nowMs() < untilMs && isDownwards(from, to) && random.nextDouble() < 0.7
+                                    ? null
+                                    : bytes);
         });
 
         assertThat(summary.at("/fallbacks/sites").asInt()).isEqualTo(2);
