@@ -12,6 +12,9 @@ final class AppendWindow {
     /** So many go at once while answers are on time. Further ones are spread evenly over a round trip. */
     private static final int FREE_APPENDS = 3;
 
+    /** A shorter gap saves next to nothing, and may last until the lane's next tick. */
+    private static final long LEAST_GAP_MS = 5;
+
     /** A wait that is this much over twice the shortest is spent in a queue, which only fewer appends can shorten. */
     private static final long QUEUED_MS = 40;
 
@@ -97,7 +100,7 @@ final class AppendWindow {
         } else if (unanswered.size() >= FREE_APPENDS) {
             gapMs = Math.max(gapMs, Math.max(spanMs - diskMs, waitMs) / FREE_APPENDS);
         }
-        return gapMs == 0 ? 0 : lastMs + gapMs;
+        return gapMs < LEAST_GAP_MS ? 0 : lastMs + gapMs;
     }
 
     /** How long to wait for a receipt before the next repeat. */

@@ -124,7 +124,7 @@ class AppenderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {10, 100, 400})
+    @ValueSource(longs = {20, 100, 400})
     void aFewAreUnderWayHoweverManyRequestsCome(long roundTripMs) {
         playRequestEachMs(10_000, roundTripMs);
         sent.clear();

@@ -49,8 +49,11 @@ class LongTailTest extends SiteThatPlans {
         rig.run(1_000);
 
         assertThat(askers).allMatch(asker -> !asker.session.busy());
-        assertThat(controllers.appends)
-                .filteredOn(append -> append.getStepsCount() > 0)
+        // Any datagram may have earlier steps too.
+        assertThat(controllers.appends.stream()
+                        .filter(append -> append.getStepsCount() > 0)
+                        .map(append -> append.getSteps(append.getStepsCount() - 1))
+                        .distinct())
                 .hasSize(appends);
     }
 
