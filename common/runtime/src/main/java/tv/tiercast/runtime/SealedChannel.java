@@ -29,6 +29,8 @@ public final class SealedChannel {
     public static final int MAX_FRAME_BYTES = MAX_BYTES - EMPTY_BYTES;
 
     /**
+     * What a datagram held.
+     *
      * @param seen the newest of our counters that its sender had opened
      * @param skipped how many were sent between the newest so far and this one; negative if this has been overtaken
      */
