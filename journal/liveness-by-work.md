@@ -27,13 +27,20 @@ An owner that is not heard used to be replaced after 3 to 5 s, and now is after 
 
 ## Measured
 
-MEASURED
+These are single runs on a crowded host, with data in memory. `tools/controller-load.sh` ran 3,000 idle sites with standbys, on three controllers of two cores and three cores for the sites. A firewall counted the packets of the site ports.
+
+| For each controller | |
+|---|---|
+| Packets a second, in; out | 15,000 to 20,000; 14,000 to 20,000. Of those, 10,000 are questions or answers. |
+| Cores | 0.85 to 1.15 |
+| All 18,000 links and 30,000 viewers were up after | 41 s |
 
 ## Wrong guesses
 
 - **Asking on a lagging link every 200 ms was the same loop again.** At a start all 18,000 links owed a catalog, and each controller got 45,000 packets a second. With a back-off the peak was 23,000, and the fleet joined in 41 s and not 84. Tests ran beside the slower run, so part of that time is theirs.
 - **A fixed patience made far sites talk more.** At a round trip of 400 ms each question on a link counted as its lag, and drew the next: 23.5 frames a second for a site, against 13 in calm. `IdleTrafficTest` found it.
 - **We took summaries on a change for rare.** At full size the counts of a shortage change in every period, and a controller that led nothing still got 5,000 TCP packets a second. Figures now go to the leader alone.
+- **Claims did not back off either.** At a full-size start 3,000 owners each repeated theirs every 200 ms, and a standby every 50 ms while its owner complained, though one answer settles that.
 - **Relaying every late append feeds an overload,** since a follower then sends that site's receipts too. A repeat goes round the leader only while commits are quick, or once the leader has missed a question.
 - **Judging a leader only when another answer came was too slow.** Any word from a follower put off the next question. The judgement now also runs on the clock.
 - **The standby's claims had two more jobs.** They told a replica of the standby after a snapshot or a dropped hello, and that the site has a second agent. A snapshot now keeps the agents, a hello is repeated, and the owner's vitals name the standby.

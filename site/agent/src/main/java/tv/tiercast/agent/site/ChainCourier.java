@@ -17,6 +17,9 @@ public final class ChainCourier {
     /** No opening is repeated faster than a shrunken link of 5 Mbit/s carries it. */
     private static final int BYTES_PER_MS = 625;
 
+    private static final long LONGEST_CLAIM_GAP_MS = 1_000;
+    private static final long NEVER = Long.MAX_VALUE;
+
     private record Sending(ControllerLink link, long atMs) {
         boolean isUnderWay() {
             return link.isStillCarrying(atMs);
@@ -28,6 +31,10 @@ public final class ChainCourier {
     private final Supplier<ShardRoute> shard;
     private ShardRoute.@Nullable Route route;
     private int claims;
+
+    /** When the last claim was first sent on this route, unless it has been answered. */
+    private long claimedSinceMs = NEVER;
+
     private int repeats;
     private long appendedMs;
     private @Nullable Claim lastClaim;
@@ -45,6 +52,7 @@ public final class ChainCourier {
         ShardRoute.Route way = shard.get().route();
         boolean rerouted = way != route;
         route = way;
+        claimedSinceMs = rerouted ? NEVER : claimedSinceMs;
         repeats = rerouted ? -1 : repeats; // the first copy on a new route is no repeat there
         return rerouted;
     }
@@ -54,12 +62,18 @@ public final class ChainCourier {
                 + bytes / BYTES_PER_MS;
     }
 
-    /** Every other one goes through a relay. */
+    /** A controller has granted or refused a claim. */
+    public void onClaimAnswered() {
+        claimedSinceMs = NEVER;
+    }
+
+    /** Every other one goes through a relay. Those that get no answer back off. */
     public void sendClaim(FromSite.Builder message) {
         ShardRoute.Route way = shard.get().route();
         if (way == null || isOnItsWay(message)) {
             return;
         }
+        claimedSinceMs = isRepeat(message) ? Math.min(claimedSinceMs, message.getNowMs()) : message.getNowMs();
         ControllerLink relay = claims % 2 == 1 ? shard.get().relay(claims / 2) : null;
         claims++;
         ControllerLink first = relay != null ? relay : way.link();
@@ -117,10 +131,18 @@ public final class ChainCourier {
                         .orElse(way.link());
     }
 
-    private boolean isOnItsWay(FromSite.Builder claim) {
+    private boolean isRepeat(FromSite.Builder claim) {
         return lastClaim != null
                 && lastClaim.clockId == claim.getClockId()
-                && lastClaim.attach.equals(claim.getAttach())
-                && lastClaim.sending.isUnderWay();
+                && lastClaim.attach.equals(claim.getAttach());
+    }
+
+    private boolean isOnItsWay(FromSite.Builder claim) {
+        if (lastClaim == null || !isRepeat(claim)) {
+            return false;
+        }
+        long lastMs = lastClaim.sending.atMs;
+        long gapMs = Math.min(LONGEST_CLAIM_GAP_MS, (lastMs - claimedSinceMs) / 2);
+        return claim.getNowMs() - lastMs < gapMs || lastClaim.sending.isUnderWay();
     }
 }

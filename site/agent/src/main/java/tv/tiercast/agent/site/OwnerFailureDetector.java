@@ -245,8 +245,12 @@ final class OwnerFailureDetector implements AgentAddresses {
     }
 
     /** Whether the owner cannot hear the controllers, though we have all along. An answer to us then settles it. */
-    boolean ownerComplains() {
+    private boolean ownerComplains() {
         return complaintMs != NEVER && hearing.servedForMs() >= SERVED_MS;
+    }
+
+    boolean lacksAnswerSinceComplaint() {
+        return ownerComplains() && answeredMs <= complaintMs;
     }
 
     /** Whether the controllers' not hearing the owner could be the owner's fault alone. */

@@ -79,7 +79,7 @@ final class OwnershipClaimer {
             // A forwarder that has lost its disk shows no epoch either, and only the controllers can tell.
             return leavesVacant() ? ASK_EVERY_MS : CLAIM_EVERY_MS;
         }
-        if (ownerDetector.ownerComplains()) {
+        if (ownerDetector.lacksAnswerSinceComplaint()) {
             return EAGER_EVERY_MS;
         }
         return ownerDetector.mayDoubtOwner() ? ASK_EVERY_MS : NEVER;

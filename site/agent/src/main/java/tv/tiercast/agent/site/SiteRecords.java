@@ -112,6 +112,9 @@ final class SiteRecords {
         if (message.hasDeclared()) {
             steward.onDeclared(message.getDeclared(), from.framesSinceMs());
         }
+        if (message.hasGrant() || message.hasGranted()) {
+            courier.onClaimAnswered();
+        }
         if (message.hasGrant()) {
             site.lane
                     .controllers()
