@@ -147,3 +147,8 @@ The controllers' own messages share that tunnel, so they lose touch with each ot
 2. **Restarts of 13 s and more,** which are spent on ledgers and compilers.
 3. **The shards' threads in a burst.**
 4. **One lane for 50 sites in a storm, and cold sites at a start.**
+
+## Questions about the lean store
+
+5. With liveness paid for by work, and small messages as datagrams, do two million viewers start when each site has its own links? How many packets does a controller then pass?
+6. What do blind storage, the log without a beat and the sites' changes add to that, in `short-evening` and in `restarts`, and what is then the largest wait?
