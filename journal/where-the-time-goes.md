@@ -152,3 +152,21 @@ The controllers' own messages share that tunnel, so they lose touch with each ot
 
 5. With liveness paid for by work, and small messages as datagrams, do two million viewers start when each site has its own links? How many packets does a controller then pass?
 6. What do blind storage, the log without a beat and the sites' changes add to that, in `short-evening` and in `restarts`, and what is then the largest wait?
+
+### With datagrams and liveness alone, it starts
+
+`short-evening` with seed 63191 ran once on `9548e534`, on fresh machines of the same sizes, with a link for each site. That build still had ledgers on the controllers.
+All 6,000 links were up within 15 s and stayed up. A controller that led half the shards passed about 20,000 datagrams a second each way while the first audience joined. One controller lost 17 to 37% of its cores to its host, and led next to nothing.
+
+| p50 / p99, ms | The limit | The wait | Of that: the lab's delay | To delivery | To the answer |
+|---|---|---|---|---|---|
+| All requests | 17 / 69 | 261 / 4,588 | 0.2 / 639 | 248 / 4,391 | 1.5 / 40 |
+| In calm | 16 / 57 | 33 / 276 | 0.2 / 71 | 32 / 197 | 0.1 / 16 |
+| In the burst | 21 / 61 | 578 / 5,210 | 0.2 / 541 | 565 / 5,112 | 4.4 / 46 |
+| Every link halved, until viewers hold it | 1.0 / 37 for a sync | 118 / 545 | | | |
+
+Half of the site machines had their first audience after 39 s, 90% after 52 and the last after 65. For the cut those figures were 93, 253 and 460 ms, and for the burst of 10 s they were 11.4, 13.1 and 14.1 s. The last ones lost 14 to 17% to their hosts.
+In the burst the mean controller computed for 3.3 cores, was in the kernel for 2.3, idled for 1.2 and lost 1.0. Its shards took 1.6, its links 0.8, the history 0.6 and its datagrams 0.3. A site machine was 40% idle.
+
+It was no pass. Twelve requests were refused for overload, 2,000 sites changed controller with no fault, and there were 16 `priority` findings.
+I traced two of those. Each viewer had missed one report while commits were slow, was lowered where it could have ridden a dearer open group, and was moved there within a second. Slow commits shorten [the filter's window](../docs/internals/link-filter.md), so I expect that it had no fresh report left, but the history does not show that.
