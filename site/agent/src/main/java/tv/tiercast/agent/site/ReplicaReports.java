@@ -5,6 +5,7 @@ import java.util.Map;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.LocalRefusal;
 import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.SiteSummary;
 
@@ -14,6 +15,7 @@ final class ReplicaReports {
     private static final class Told {
         final long connection;
         long helloMs = Long.MIN_VALUE / 2;
+        long helloRefusal;
         boolean owesAnswer;
         boolean inStep;
 
@@ -21,6 +23,9 @@ final class ReplicaReports {
             this.connection = connection;
         }
     }
+
+    /** A standby sends no summaries, so its refusals bring its next hello forward. */
+    private static final long REFUSALS_EVERY_MS = 2_000;
 
     private final AgentSite site;
     private final Map<ControllerLink, Told> told = new LinkedHashMap<>(4);
@@ -50,15 +55,29 @@ final class ReplicaReports {
     void sayHelloIfDue(long nowMs) {
         for (ControllerLink replica : site.shard().replicas()) {
             Told had = toldTo(replica);
-            if (nowMs - had.helloMs >= site.keysEveryMs() && replica.hasRoom()) {
+            boolean hasNews = owesRefusals(had) && !site.shard().cutOff(nowMs);
+            if (nowMs - had.helloMs >= (hasNews ? REFUSALS_EVERY_MS : site.keysEveryMs()) && replica.hasRoom()) {
                 had.helloMs = nowMs;
                 had.owesAnswer = true;
-                replica.send(site.records
-                        .withKept(header())
-                        .setHello(SiteHello.newBuilder().addAllRevokedTokens(site.keyring.revokedTokens()))
-                        .build());
+                replica.send(
+                        site.records.withKept(header()).setHello(hello(had)).build());
             }
         }
+    }
+
+    private boolean owesRefusals(Told had) {
+        return !site.ownership.owned() && site.audience.localRefusals().newest() > had.helloRefusal;
+    }
+
+    private SiteHello.Builder hello(Told had) {
+        SiteHello.Builder hello = SiteHello.newBuilder().addAllRevokedTokens(site.keyring.revokedTokens());
+        if (owesRefusals(had)) {
+            for (LocalRefusal refusal : site.audience.localRefusals().after(had.helloRefusal)) {
+                hello.addLocalRefusals(refusal).setRefusalSeries(site.incarnation);
+                had.helloRefusal = refusal.getNumber();
+            }
+        }
+        return hello;
     }
 
     /** A replica has named the owner. Returns whether that answers a hello, and so refuses no claim. */
