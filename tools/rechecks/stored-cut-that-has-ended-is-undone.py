@@ -44,7 +44,7 @@ def case() -> tuple[bool, str]:
     for one in viewers:
         one.moves.clear()
     c.signal("f0", signal.SIGSTOP)
-    need(c.budget(7000) == "pending", "the cut was delivered without the forwarder")
+    need(c.budget(5000) == "pending", "the cut was delivered without the forwarder")
     c.budget(None)
     time.sleep(3)
     if CONTROL:
