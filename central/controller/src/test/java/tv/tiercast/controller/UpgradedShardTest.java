@@ -3,11 +3,14 @@ package tv.tiercast.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.TestCluster.declaration;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.controller.operator.SavedStories;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.site.SiteLog;
@@ -50,7 +53,16 @@ class UpgradedShardTest {
         plan(Work.of(
                 Budgets.take(logged.budget(), declaration(2, 8_000).setCall(6).build())));
         SiteImage.Builder image = log.image().toBuilder();
-        cluster.foundFrom((fromItsSnapshot ? image.setFormat(1).clearKept().setLedger(logged.snapshot()) : image)
+        SavedStories stories = image.getStories();
+        cluster.foundFrom((fromItsSnapshot
+                        ? image.setFormat(1)
+                                .clearStories()
+                                .clearKnown()
+                                .addAllHistory(stories.getRowsList())
+                                .mergeFrom(placingsOf(stories))
+                                .clearKept()
+                                .setLedger(logged.snapshot())
+                        : image)
                 .clearLogIndex()
                 .build());
 
@@ -61,7 +73,7 @@ class UpgradedShardTest {
         assertThat(cluster.<Collection<Declaration>>read(0, 0, SiteView::declared))
                 .extracting(Declaration::getCall)
                 .containsExactly(5L, 6L);
-        assertThat(cluster.<List<ViewerEvent>>read(0, 0, site -> site.story(7)))
+        assertThat(cluster.<List<ViewerEvent>>read(0, 0, site -> TestCluster.story(site, 7)))
                 .extracting(ViewerEvent::getReason)
                 .startsWith(Reason.REQUESTED, Reason.BUDGET);
 
@@ -72,6 +84,17 @@ class UpgradedShardTest {
         assertThat(after.owns()).as("with no wait for the old owner's silence").isTrue();
         assertThat(after.ledger.size()).isEqualTo(20);
         assertThat(after.ledger.budgetKbps()).isEqualTo(8_000);
+    }
+
+    /** A packed field is its numbers' bytes. */
+    private static ByteString placingsOf(SavedStories stories) {
+        UnknownFieldSet.Field packed = UnknownFieldSet.Field.newBuilder()
+                .addLengthDelimited(stories.getPlacings())
+                .build();
+        return UnknownFieldSet.newBuilder()
+                .addField(SiteImage.PLACINGS_FIELD_NUMBER, packed)
+                .build()
+                .toByteString();
     }
 
     private static SiteRequest join(int viewer) {

@@ -10,6 +10,10 @@ import java.util.Collections;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.core.chain.Steps;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.LinkStates;
@@ -53,13 +57,10 @@ class WireWeightTest {
     void aDamagedFrameIsRefusedOrReadsAsTheParserHasIt() throws IOException {
         AgentFrame.Builder sound =
                 AgentFrame.newBuilder().setNowMs(5).setProtocol(1).addRevocations("gone");
-        sound.addMessagesBuilder()
-                .setSite(3)
-                .getAppendBuilder()
-                .addStepsBuilder()
-                .getRecordBuilder()
-                .addChangesBuilder()
-                .setDevice("tv");
+        ChainStep step = Steps.of(SiteRecord.newBuilder()
+                .addChanges(Change.newBuilder().setDevice("tv"))
+                .build());
+        sound.addMessagesBuilder().setSite(3).getAppendBuilder().addSteps(step.toByteString());
         sound.addMessagesBuilder()
                 .getSummaryBuilder()
                 .addUntold(9)
