@@ -195,6 +195,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [inherited-reports-lower-a-mate](inherited-reports-lower-a-mate.md): A takeover just after a screen gave way lowered its mate.
 - [init-awaits-no-site](init-awaits-no-site.md): `init` in place of a restore awaits no site.
 - [init-drops-standing-orders](init-drops-standing-orders.md): `init` in place of a restore dropped disabled tiers and channels' rules.
+- [inferred-reading-outlasts-a-pause](inferred-reading-outlasts-a-pause.md): A site cut to an inferred reading that was 8 s old.
 - [interrupted-add-cannot-be-repeated](interrupted-add-cannot-be-repeated.md): A repeated `cluster add` handed out half a key folder.
 - [interrupted-renewal-wedges-keys](interrupted-renewal-wedges-keys.md): An interrupted renewal left a folder that no command could mend.
 - [invented-addresses-at-a-bridge](invented-addresses-at-a-bridge.md): Invented addresses at a site that steers video.

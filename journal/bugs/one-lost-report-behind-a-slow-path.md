@@ -14,3 +14,6 @@ We thought of letting the older report confirm the newer. Its rate would then de
 **Tests.** `LinkFilterTest.oneLostReportBehindASlowPathCostsNoRaise` and `aSlowPathLendsNoTrustToAFirstReportOrASlowViewers`. We did not show it on real processes.
 
 **Longer round trips.** Beyond 1.75 s a site counts as cut off and admits nobody, as the manual says. Eight seeds whose round trip rose to 2.4 s for about a minute had no finding.
+
+**It came back for reports that had waited.** At full size, viewers were lowered past an open group that their links carried, and moved there a second later. A change of timing then showed the same in `StalledLaneTest`, where the filter could be watched.
+After a stall, the agent's own wait had made each newest report look 0.8 s late, so the viewer no longer counted as on time. Its lateness says nothing about inflation, and with no lead the two reports would have raised it. So the condition is gone. That this was also the cause at full size is likely, but not shown.

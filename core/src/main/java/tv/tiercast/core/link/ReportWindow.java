@@ -84,7 +84,7 @@ abstract class ReportWindow extends PackedRow {
         int count = count(datedMs);
         long delayMs = aheadMs + get(ARRIVAL_AGE_MS);
         set(CUT_SHORT, count < 3 && delayMs > HARMLESS_DELAY_MS && count(datedMs - delayMs) >= 3);
-        set(LEFT_ALONE, count == 1 && get(ARRIVAL_AGE_MS) <= HARMLESS_DELAY_MS && count(datedMs - aheadMs) > 1);
+        set(LEFT_ALONE, count == 1 && count(datedMs - aheadMs) > 1);
         return count;
     }
 

@@ -210,6 +210,17 @@ class LinkFilterTest {
     }
 
     @Test
+    void norDoesItIfTheNewestReportHasWaitedForAStalledAgent() {
+        for (long nowMs = 1000; nowMs <= 3000; nowMs += 1000) {
+            filter.report(nowMs, nowMs, 10_000, ABSENT, 0, 0);
+        }
+        filter.report(5000, 5830, 10_000, ABSENT, 0, 0);
+
+        survey.begin(5830 + 1400, 1400);
+        assertThat(LinkState.ceilingKbps(survey.survey(filter, 1, LADDER, 800))).isEqualTo(4500);
+    }
+
+    @Test
     void aSlowPathLendsNoTrustToAFirstReportOrASlowViewers() {
         filter.report(1000, 1000, 10_000, ABSENT, 0, 0);
         survey.begin(1000 + 1150, 1150);

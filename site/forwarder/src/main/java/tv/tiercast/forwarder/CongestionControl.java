@@ -50,6 +50,9 @@ final class CongestionControl {
     /** This share of loss spoils nearly every picture, so a deep trial has little to spoil. */
     private static final double RUINOUS = 0.02;
 
+    /** A pause of the forwarder that leaves a reading too old to move viewers by. */
+    private static final long UNWATCHED_US = 3_000_000;
+
     private static final long NO_LIMIT = Long.MAX_VALUE;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
@@ -68,6 +71,7 @@ final class CongestionControl {
     private long stepsFromUs;
     private int step;
 
+    private long tickedUs = LONG_AGO;
     private long lastLoadKbps;
     private long settledUs;
     private long lastEvidenceUs = LONG_AGO;
@@ -116,6 +120,10 @@ final class CongestionControl {
         lastLoadKbps = loadKbps;
         fittedThroughUs = loadKbps <= throughKbps ? nowUs : fittedThroughUs;
         gauge.add(arrivals, loadKbps, nowUs);
+        if (nowUs - tickedUs > UNWATCHED_US) {
+            withdrawUnfitted(loadKbps, nowUs);
+        }
+        tickedUs = nowUs;
         if (loadKbps > kbps) {
             awaitFit(nowUs);
         } else if (nowUs < settledUs) {
@@ -133,6 +141,14 @@ final class CongestionControl {
             } else {
                 watch(loadKbps, nowUs);
             }
+        }
+    }
+
+    /** Nobody knows whether the loss has lasted. If it has, it is soon seen again. */
+    private void withdrawUnfitted(long loadKbps, long nowUs) {
+        while (loadKbps > kbps && !cuts.isEmpty()) {
+            kbps = cuts.pop().beforeKbps;
+            hold(nowUs);
         }
     }
 

@@ -355,6 +355,21 @@ class CongestionControlTest {
     }
 
     @Test
+    void aReadingThatIsNotFittedDoesNotOutlastAPauseOfTheForwarder() {
+        Site site = new Site(10, 1);
+        site.cutOff = true;
+        site.linkShare = 0.3;
+        assertThat(site.run(5).control.kbps()).isPresent();
+
+        site.nowUs += 7_000_000;
+        site.linkShare = 10;
+        assertThat(site.run(0.1).control.kbps()).isEmpty();
+
+        site.linkShare = 0.3;
+        assertThat(site.run(3).control.kbps()).isPresent();
+    }
+
+    @Test
     void countersThatStandStillAreNoEmptyLink() {
         Site site = new Site(10, 1);
         site.countsBytes = false;
