@@ -52,7 +52,15 @@ The same gaps raise `control_loss`. It rose at all 24 sites. Nothing can see a m
 
 ## Controllers alone
 
-MEASUREMENTS
+`tools/controller-load.sh` played 300 synthetic sites with standbys, with one core for each controller and the data in memory. Both builds kept those cores full, so the waits show a starved cluster, and no gain in cores can be read from them.
+"After" has liveness by work and blind storage too. The loss is at random, in both directions, on the site ports alone. These are single runs, with 0 to 0.8 of 32 cores stolen.
+
+| | Thousands of packets a second in / out: calm | Burst | A store's p50 / p99, ms: calm | Burst |
+|---|---|---|---|---|
+| Before | 29 / 26 | 32 / 30 | 13 / 428 | 202 / 567 |
+| After | 5.7 / 5.4 | 9.5 / 8.1 | 20 / 419 | 60 / 393 |
+| Before, 5% lost | 30 / 28 | 35 / 33 | 7.7 / 234 | 65 / 406 |
+| After, 5% lost | 6.6 / 6.6 | 12 / 14 | 4.6 / 542 | 11 / 225 |
 
 ## What is left
 

@@ -113,6 +113,7 @@ final class AgentFrames {
 
     /** No shard's loop is needed for it, unless the agent lacks a revision. */
     private void answer(AgentLink agent, Question question, boolean byDatagram) {
+        agent.lacksLinks = question.getLacksLinks();
         agent.shardBits = question.getShards() == 0 ? LinkLane.ALL_SHARDS : question.getShards();
         if (agent.hasPassedLastRepeat(question)) {
             repeatRevisions(agent);

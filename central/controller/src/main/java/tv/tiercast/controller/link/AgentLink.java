@@ -52,6 +52,9 @@ public final class AgentLink {
     /** The shards that it has asked about, by {@link SiteProtocol#bitOf}. */
     volatile long shardBits = LinkLane.ALL_SHARDS;
 
+    /** As its last question said. */
+    volatile boolean lacksLinks;
+
     final AgentChannel channel = new AgentChannel();
 
     /** As it last said. Until it has, it may hear none. */
@@ -87,9 +90,9 @@ public final class AgentLink {
         linkHeardMs = byDatagram ? linkHeardMs : nowMs;
     }
 
-    /** When its newest frame came, by any way. */
+    /** When its newest frame came, by any way that lets it serve its sites. */
     public long heardMs() {
-        return heard.atMs;
+        return lacksLinks ? linkHeardMs : heard.atMs;
     }
 
     long linkSilentMs() {

@@ -146,6 +146,20 @@ public final class Controllers {
         }
     }
 
+    /** Whether no link has kept up for any of this controller's shards. */
+    boolean lacksLinksFor(ControllerLink replica, long nowMs) {
+        boolean any = false;
+        for (ShardRoute shard : shards) {
+            if (shard.replicas().contains(replica)) {
+                if (!shard.contact().isUnheard(clock.runningSinceMs(nowMs), nowMs)) {
+                    return false;
+                }
+                any = true;
+            }
+        }
+        return any;
+    }
+
     /** The controllers that only their links reach. */
     public List<Address> blockedToDatagrams() {
         return links.stream()

@@ -86,6 +86,21 @@ class BlockedDatagramsTest {
         assertThat(concerns).contains("control_loss");
     }
 
+    @Test
+    void anOwnerThatOnlyDatagramsReachIsReplaced() {
+        JsonNode summary = play(ZAPPING, world -> {
+            long untilMs = world.nowMs() + 9_000;
+            world.network()
+                    .tapLinks((from, to, frame) -> world.nowMs() < untilMs
+                                    && ((from.name().equals("agent-0") && isController(to))
+                                            || (isController(from) && to.name().equals("agent-0")))
+                            ? null
+                            : frame);
+        });
+
+        assertThat(summary.at("/failovers/agent_takeovers").asInt()).isEqualTo(1);
+    }
+
     private void assertServedByTheLink(JsonNode summary) {
         assertThat(summary.requiredAt("/tune_ms/p50").asDouble()).isLessThan(30);
         assertThat(summary.requiredAt("/tune_ms/max").asDouble()).isLessThan(400);
