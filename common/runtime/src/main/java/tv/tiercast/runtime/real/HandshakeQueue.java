@@ -1,5 +1,7 @@
 package tv.tiercast.runtime.real;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslHandler;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -56,6 +58,12 @@ final class HandshakeQueue {
         threads.allowCoreThreadTimeOut(true);
     }
 
+    /** Closes a connection without TLS's farewell, which would wait for the unfinished handshake and then log a warning. */
+    static void abandon(Channel channel) {
+        ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+        (tls == null ? channel : tls).close();
+    }
+
     /** For the delegated tasks of one connection that has just been accepted. */
     Executor executorFor(Channel caller) {
         long acceptedNanos = nowNanos.getAsLong();
@@ -64,7 +72,7 @@ final class HandshakeQueue {
             long turn = taken.getAndIncrement();
             threads.execute(new Turn(turn > 0 && turn < USUAL_TURNS, turns.getAndIncrement(), () -> {
                 if (turn == 0 && nowNanos.getAsLong() - acceptedNanos > LATEST_START_NANOS) {
-                    caller.close();
+                    abandon(caller);
                 } else if (caller.isOpen()) {
                     task.run();
                 }

@@ -224,7 +224,8 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
         loop.schedule(OPEN_TIMEOUT_S, TimeUnit.SECONDS, () -> {
             if (!opened) {
                 failure = "no answer within " + OPEN_TIMEOUT_S + " s";
-                close();
+                closed = true;
+                HandshakeQueue.abandon(channel);
             }
         });
     }
