@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -27,6 +28,13 @@ final class ShardQueries {
     private static final long SWEEP_WAIT_MS = 600;
 
     private static final Duration STATUS_LIFE = Duration.ofMillis(100);
+
+    /** A site of this size takes some tens of milliseconds to rebuild. */
+    private static final int LARGE_BYTES = 1 << 20;
+
+    /** Many callers at once must leave the cores to the records. */
+    private static final Semaphore LARGE_REBUILDS =
+            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
 
     /** A reply, and whether it came from a replica that cannot vouch for it. */
     record Answer(Reply reply, int controller, boolean stale) {}
@@ -139,10 +147,14 @@ final class ShardQueries {
     }
 
     static Answer read(QueryAnswer answer) {
+        int permits = answer.bytes().size() > LARGE_BYTES ? 1 : 0;
+        LARGE_REBUILDS.acquireUninterruptibly(permits);
         try {
             return new Answer(Replies.read(answer.bytes()), answer.controller(), answer.stale());
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("controller " + answer.controller() + " sent a malformed reply", e);
+        } finally {
+            LARGE_REBUILDS.release(permits);
         }
     }
 }

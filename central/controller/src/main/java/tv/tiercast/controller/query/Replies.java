@@ -2,6 +2,7 @@ package tv.tiercast.controller.query;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +24,9 @@ public final class Replies {
     private Replies() {}
 
     public static Reply read(ByteString bytes) throws InvalidProtocolBufferException {
-        Reply reply = Reply.parseFrom(bytes);
+        CodedInputStream input = bytes.newCodedInput();
+        input.enableAliasing(true); // a site's bytes are dropped once they are rebuilt
+        Reply reply = Reply.parser().parseFrom(input);
         if (!reply.getCopy().hasFile() && reply.getViewersCount() == 0) {
             return reply;
         }
