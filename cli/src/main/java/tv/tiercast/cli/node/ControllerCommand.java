@@ -1,8 +1,5 @@
 package tv.tiercast.cli.node;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
-import com.sun.management.VMOption;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -46,8 +43,6 @@ public final class ControllerCommand implements Runnable {
 
     /** What a burst in a shortage makes the heap grow to. Taking that memory only then would stall the disk and the shards. */
     private static final long HEAP_BYTES_PER_VIEWER = 500;
-
-    private static final String SOFT_HEAP_LIMIT = "SoftMaxHeapSize";
 
     @Spec
     private CommandSpec spec;
@@ -93,7 +88,7 @@ public final class ControllerCommand implements Runnable {
         HistorySettings kept = historyOptions.settings(data);
         HeapHeadroom headroom = HeapHeadroom.keep();
         WarmStart.beside(RealPlatform::loadLibraries);
-        WarmStart.beside(ControllerCommand::keepHalfTheHeapForStorms);
+        WarmStart.beside(SoftHeapLimit::follow);
         WarmStart.beside(() -> WarmStart.loadModuleOf(ClusterSettings.class));
         Credentials credentials = Credentials.load(keys);
         int id = ClusterInit.controllerId(keys, credentials);
@@ -118,15 +113,6 @@ public final class ControllerCommand implements Runnable {
                 throw e;
             }
             spec.commandLine().getOut().println(e.getMessage());
-        }
-    }
-
-    /** As an option this would be a fixed size, and no JVM would start with a smaller limit. */
-    private static void keepHalfTheHeapForStorms() {
-        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        VMOption.Origin origin = jvm.getVMOption(SOFT_HEAP_LIMIT).getOrigin();
-        if (origin == VMOption.Origin.DEFAULT || origin == VMOption.Origin.ERGONOMIC) {
-            jvm.setVMOption(SOFT_HEAP_LIMIT, Long.toString(Runtime.getRuntime().maxMemory() / 2));
         }
     }
 
