@@ -266,7 +266,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             post(
                     AgentFrame.newBuilder()
                             .setQuestion(Question.newBuilder()
-                                    .setShards(controllers.shardBits()).setLacksLinks(controllers.lacksLinksFor(this, nowMs))
+                                    .setShards(controllers.shardBits())
+                                    .setLacksLinks(controllers.lacksLinksFor(this, nowMs))
                                     .setHeardMs(echoes.controllerMs())),
                     onLink);
             if (!onLink) {
