@@ -89,7 +89,7 @@ class BlockedDatagramsTest {
     @Test
     void anOwnerThatOnlyDatagramsReachIsReplaced() {
         JsonNode summary = play(ZAPPING, world -> {
-            long untilMs = world.nowMs() + 9_000;
+            long untilMs = world.nowMs() + 11_000;
             world.network()
                     .tapLinks((from, to, frame) -> world.nowMs() < untilMs
                                     && ((from.name().equals("agent-0") && isController(to))

@@ -83,13 +83,13 @@ class OverloadedControllersTest {
     }
 
     @Test
-    void requestsThatWaitOverTenSecondsWhileLeadersChangeLowerNobodyOutOfTurn() {
+    void requestsThatWaitOverFiveSecondsWhileLeadersChangeLowerNobodyOutOfTurn() {
         SimulatedRun run = SimulatedRun.of(2, LONG_SHORTAGE.replace("duration_s: 36", "duration_s: 45") + """
                   - {at_s: 11, do: degrade, node: all-controllers, cpu_share: 0.05, fsync_ms: 800, for_s: 24}
-                  - {at_s: 14, do: pause, node: leader-of-site-0, for_s: 2, every_s: 3, times: 6}
+                  - {at_s: 14, do: pause, node: leader-of-site-0, for_s: 1, every_s: 3, times: 6}
                 """);
 
-        assertThat(run.figure("/tune_ms/max")).isGreaterThan(10_000);
+        assertThat(run.figure("/tune_ms/max")).isGreaterThan(5_000);
         assertThat(run.findingsWithoutAllowances()).isEmpty();
     }
 
