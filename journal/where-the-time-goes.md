@@ -25,7 +25,7 @@ All of a machine's traffic went through one tunnel, whose one thread is part of 
 | The tunnel's thread, of one core | 64 to 98% | 78 to 94% |
 | A controller's machine was idle; stolen from | 10 to 43%; 3 to 47% | 33 to 54%; 4 to 31% |
 
-We stopped both runs. There are no phases or waits to give, since half of the machines never finished the first phase. The rates are from the kernel's counters, in six spans of 5 s on each controller.
+We stopped both runs. There are no phases or waits to give, since half of the machines never finished the first phase. The rates are from the kernel's counters, in six spans of 5 s on each controller. A later run showed that the counts of TCP segments include the tunnel's own on loopback, which were then half of them, so they overstate the links' share.
 
 **The controllers' cores were not full. Their network was, and the agents kept it so.**
 
@@ -169,4 +169,29 @@ Half of the site machines had their first audience after 39 s, 90% after 52 and 
 In the burst the mean controller computed for 3.3 cores, was in the kernel for 2.3, idled for 1.2 and lost 1.0. Its shards took 1.6, its links 0.8, the history 0.6 and its datagrams 0.3. A site machine was 40% idle.
 
 It was no pass. Twelve requests were refused for overload, 2,000 sites changed controller with no fault, and there were 16 `priority` findings.
-I traced two of those. Each viewer had missed one report while commits were slow, was lowered where it could have ridden a dearer open group, and was moved there within a second. Slow commits shorten [the filter's window](../docs/internals/link-filter.md), so I expect that it had no fresh report left, but the history does not show that.
+I traced two of those. Each viewer had missed one report while commits were slow, was lowered where it could have ridden a dearer open group, and was moved there within a second. Slow commits shorten [the filter's window](../docs/internals/link-filter.md), and [a bug in that](bugs/one-lost-report-behind-a-slow-path.md) is the likely cause.
+
+### With blind storage and the sites' first changes
+
+The same scenario with seed 41340 ran once on `d3b099d3f`, on other machines, after each had made its class archive. That build added blind storage, cuts on all cores and riders, but not yet the controllers' rounds.
+**One site machine lost up to 59% of its cores to its host, and its simulated viewers ran 9 s late, which is the whole p99.** The last row leaves out such machines' seconds.
+
+| p50 / p99, ms | The limit | The wait | Of that: the lab's delay | To delivery | To the answer |
+|---|---|---|---|---|---|
+| All requests | 16 / 83 | 146 / 11,272 | 0.2 / 9,830 | 132 / 3,310 | 1.4 / 71 |
+| In calm | 14 / 54 | 28 / 7,733 | 0.2 / 7,602 | 27 / 181 | 0.2 / 18 |
+| In the burst | 21 / 70 | 268 / 12,321 | 0.3 / 10,093 | 255 / 3,539 | 3.5 / 91 |
+| Every link halved, until viewers hold it | 1.0 / 37 for a sync | 79 / 348 | | | |
+| All requests, on unstarved machines | 15 / 71 | 116 / 3,310 | 0.2 / 401 | 110 / 3,195 | 1.0 / 35 |
+
+| When the site machines had finished | Half | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| The first audience, s | 41 | 46 | 76 | It lost 28% to its host. Nobody was admitted for the first 20 s, while the controllers' tunnels were full. |
+| Every link halved, ms | 90 | 185 | 354 | It lost 59%. |
+| The burst of 10 s, s | 12.7 | 15.9 | 31.3 | It lost 59%. |
+
+In the burst the mean controller computed for 2.6 cores, was in the kernel for 2.7, idled for 1.3 and lost 1.1. Its shards took 1.0, from 1.6, the history 0.6, its links 0.5 and touching its heap 0.4. Each still grew to 8.4 GB. A site machine's two lanes took 0.91 cores, against 0.54 in calm.
+There were 4 `priority` findings and 2 refusals for overload, and 4,250 sites changed controller with no fault.
+
+1. **In the three seconds after the cut, the median request took 2.9, 1.9 and 1.0 s.** Those are 2% of all requests, so they alone fail the goal. A controller passed five shards away in that time, for a queue that all of them had.
+2. **The burst's median rose from 0.2 s to 1.1 s,** so something was full. The owners' lanes are the suspect.
