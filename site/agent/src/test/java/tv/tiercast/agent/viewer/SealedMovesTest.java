@@ -38,6 +38,7 @@ class SealedMovesTest {
         });
 
         assertThat(told).isEqualTo(LongStream.rangeClosed(1, viewers).boxed().toList());
+        assertThat(sealed).isEqualTo(viewers);
         for (Runnable whenSent : underWay) {
             assertThat(moves.areSent()).isFalse();
             whenSent.run();
