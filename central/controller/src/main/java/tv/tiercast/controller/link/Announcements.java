@@ -2,24 +2,37 @@ package tv.tiercast.controller.link;
 
 import java.util.List;
 import tv.tiercast.controller.node.ClusterView;
+import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.Echo;
 import tv.tiercast.protocol.site.Presence;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
 
-/** The frames that every agent gets alike. */
+/** What a controller tells agents of itself and of the cluster. */
 final class Announcements {
     private Announcements() {}
 
-    static byte[] presence(int controller, long wallMs, Iterable<? extends HostedShard> shards) {
+    /** Of the shards that this agent has asked about. A cluster without a name serves no site. */
+    static byte[] presence(NodeContext node, Iterable<? extends HostedShard> shards, AgentLink agent) {
+        Echo.Builder echo = agent.echo().setOvertakes(agent.hasBacklog());
         Presence.Builder presence = Presence.newBuilder()
-                .setController(controller)
+                .setController(node.id())
                 .setProtocol(SiteProtocol.VERSION)
-                .setWallMs(wallMs);
-        shards.forEach(shard -> presence.addShards(shard.presence()));
-        return ControllerFrame.newBuilder().setPresence(presence).build().toByteArray();
+                .setWallMs(node.clock().likeliestMs());
+        long wanted = node.fleet().settings().getFoundingDue() ? 0 : agent.shardBits;
+        for (HostedShard shard : shards) {
+            if ((SiteProtocol.bitOf(shard.number()) & wanted) != 0) {
+                presence.addShards(shard.presence());
+            }
+        }
+        return ControllerFrame.newBuilder()
+                .setPresence(presence)
+                .setEcho(echo)
+                .build()
+                .toByteArray();
     }
 
     static byte[] revocations(List<String> all) {

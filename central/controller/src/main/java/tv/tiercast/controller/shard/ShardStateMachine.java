@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.format.Formats;
 import tv.tiercast.controller.format.ImagePieces;
 import tv.tiercast.controller.link.AgentLink;
+import tv.tiercast.controller.link.AgentOutbox;
 import tv.tiercast.controller.link.HostedShard;
 import tv.tiercast.controller.link.ShardInbox;
 import tv.tiercast.controller.node.Counter;
@@ -59,6 +61,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     private final Watcher watcher;
     private final QueryDesk queries;
     private final ShardInbox inbox;
+    private final OwnerRollCall rollCall;
     private final Loop.Timer ticker;
     private final RecentLongest turnTimes = new RecentLongest();
     private volatile ShardPresence presence;
@@ -71,15 +74,21 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         this.replica = replica;
         this.node = node;
         this.watcher = watcher;
-        this.post = new ShardPost(replica, node, this::endTurn);
+        this.post = new ShardPost(replica, node, new AgentOutbox(this::presence), this::endTurn);
         this.sites = new ShardSites(replica.shard(), post);
         this.queries = new QueryDesk(replica.loop(), handler, sites, post, () -> leadership);
+        this.rollCall = new OwnerRollCall(replica.shard(), sites, post);
         this.inbox = new ShardInbox(replica.loop(), this::onAgentMessages, node.counters());
 
         this.presence = ShardPresence.newBuilder().setShard(replica.shard()).build();
         this.tickedMs = replica.loop().nowMs();
         // A tick visits every site. With unequal periods, those of shards that share a thread seldom fall together.
         this.ticker = replica.loop().every(TICK_MS - replica.shard() % 12, MILLISECONDS, this::tick);
+    }
+
+    @Override
+    public int number() {
+        return replica.shard();
     }
 
     @Override
@@ -112,6 +121,23 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
                 endTurn();
             }
         });
+    }
+
+    @Override
+    public void repeatRevisions(AgentLink link, Collection<Integer> ids) {
+        post.after(0, () -> {
+            for (int id : ids) {
+                StoredSite site = removed ? null : sites.find(id);
+                if (site != null) {
+                    site.repeatRevision(link);
+                }
+            }
+        });
+    }
+
+    @Override
+    public boolean lacksClients() {
+        return rollCall.lacksLinks();
     }
 
     @Override
@@ -176,7 +202,6 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
                 .setTerm(replica.term())
                 .setServed(replica.served());
         presence = (replica.leader() == Replica.NOBODY ? next : next.setLeader(replica.leader())).build();
-        watcher.onPresenceChanged(replica.shard());
         if (leadership != null && !isCurrent(leadership)) {
             stopLeading();
         }
@@ -186,6 +211,10 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             post.setLeading(true);
             node.counters().count(Counter.LEADERSHIPS_GAINED);
             tick();
+        }
+        // Agents ask for all else. Thousands would repeat their work for each word of an election.
+        if (leadership != null) {
+            watcher.onPresenceChanged(replica.shard());
         }
     }
 
@@ -204,6 +233,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             case DECLARE -> onDeclare(from, message.getDeclare());
             case QUERY -> onQuery(from, message.getQuery());
             case PASSED_ON -> onSiteMessage(new MessageOrigin(null, from), message.getPassedOn());
+            case HEARD_OWNERS -> rollCall.onHeard(message.getHeardOwners());
             case PASS_BACK -> {
                 StoredSite site = sites.find(message.getPassBack().getSite());
                 if (site != null) {
@@ -294,6 +324,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             }
             consider(site);
         }
+        rollCall.tick();
         gauges = ShardGauges.of(leadership != null, sites.all());
         node.chronicler().onTick(sites, node.clock().likeliestMs(), post.hasQuorum(), leadership != null);
         endTurn();
