@@ -2,7 +2,7 @@ package tv.tiercast.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,16 +15,19 @@ import org.slf4j.LoggerFactory;
 public final class Redialer {
     private static final Logger LOG = LoggerFactory.getLogger(Redialer.class);
     private static final long FIRST_RETRY_MS = 20;
-    private static final long LONGEST_RETRY_MS = 250;
     /** Time for the peer to learn that the new link has taken the old one's place. */
     private static final long OVERLAP_MS = 2_000;
+
+    /** The waits after a link has closed and a quick first dial has failed. Each is shortened by up to {@code jitter} of it. */
+    public record BackOff(long firstMs, long longestMs, double jitter) {}
+
+    private static final BackOff FOR_FEW_CALLERS = new BackOff(2 * FIRST_RETRY_MS, 250, 0);
 
     private final Network network;
     private final Address address;
     private final Loop loop;
     private final LinkHandler handler;
-    private final LongSupplier longestRetryMs;
-    private final double jitter;
+    private final Supplier<BackOff> backOff;
     private final Loop.Timer silenceTimer;
     private @Nullable Link link;
 
@@ -38,20 +41,18 @@ public final class Redialer {
     private boolean closed;
 
     public Redialer(Network network, Address address, Loop loop, long silenceMs, LinkHandler handler) {
-        this(network, address, loop, silenceMs, () -> LONGEST_RETRY_MS, 0, handler);
+        this(network, address, loop, silenceMs, () -> FOR_FEW_CALLERS, handler);
     }
 
-    /** For a peer that has thousands of callers, which must back off further, and shorten each wait by up to a share of it. */
+    /** For a peer that has thousands of callers, which must back off further. */
     public Redialer(
             Network network,
             Address address,
             Loop loop,
             long silenceMs,
-            LongSupplier longestRetryMs,
-            double jitter,
+            Supplier<BackOff> backOff,
             LinkHandler handler) {
-        this.jitter = jitter;
-        this.longestRetryMs = longestRetryMs;
+        this.backOff = backOff;
         this.network = network;
         this.address = address;
         this.loop = loop;
@@ -94,9 +95,10 @@ public final class Redialer {
 
     private void retry() {
         dialling = true;
-        retryMs = Math.min(longestRetryMs.getAsLong(), retryMs);
-        loop.schedule(Jitter.shorten(retryMs, jitter, loop.nowNanos()), MILLISECONDS, this::dial);
-        retryMs *= 2;
+        BackOff waits = backOff.get();
+        retryMs = Math.min(waits.longestMs, retryMs);
+        loop.schedule(Jitter.shorten(retryMs, waits.jitter, loop.nowNanos()), MILLISECONDS, this::dial);
+        retryMs = Math.max(waits.firstMs, 2 * retryMs);
     }
 
     private final class Attempt implements LinkHandler {

@@ -23,6 +23,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Redialer;
+import tv.tiercast.runtime.Redialer.BackOff;
 import tv.tiercast.runtime.SiteSet;
 
 /** A lane's links to the controllers. It starts from a few seeds, and follows the cluster's topology to the replicas of its sites' shards. */
@@ -53,8 +54,10 @@ public final class Controllers {
     /** After so long without a shard's service, all controllers are dialled, since its replicas may have moved. */
     private static final long SEARCH_AFTER_MS = 3_000;
 
-    private static final long LONGEST_REDIAL_MS = 1_000;
-    private static final long STANDBYS_LONGEST_REDIAL_MS = 3_000;
+    /** Dials of a controller that has just died would take a lane's time in the midst of the failover. */
+    private static final BackOff OWNERS_REDIALS = new BackOff(500, 1_000, 0.5);
+
+    private static final BackOff STANDBYS_REDIALS = new BackOff(1_000, 3_000, 0.5);
 
     record Fetched(CatalogNotice notice, NetworkConfig config) {}
 
@@ -373,8 +376,7 @@ public final class Controllers {
                         routes.apply(address),
                         loop,
                         SiteProtocol.DEAD_LINK_MS,
-                        () -> listener.onlyStandsBy() ? STANDBYS_LONGEST_REDIAL_MS : LONGEST_REDIAL_MS,
-                        0.5,
+                        () -> listener.onlyStandsBy() ? STANDBYS_REDIALS : OWNERS_REDIALS,
                         network.paced(link)));
         return link;
     }
