@@ -27,13 +27,29 @@ An owner that is not heard used to be replaced after 3 to 5 s, and now is after 
 
 ## Measured
 
-These are single runs on a crowded host, with data in memory. `tools/controller-load.sh` ran 3,000 idle sites with standbys, on three controllers of two cores and three cores for the sites. A firewall counted the packets of the site ports.
+These are single runs on a crowded host that stole under 0.1%, with data in memory. `tools/controller-load.sh` ran idle sites with standbys, on three controllers of two cores, with three cores for the sites. A firewall counted the packets of the site ports.
+The new build also has sealed datagrams, and at 1,000 sites blind storage, which an idle site hardly uses.
 
-| For each controller | |
-|---|---|
-| Packets a second, in; out | 15,000 to 20,000; 14,000 to 20,000. Of those, 10,000 are questions or answers. |
-| Cores | 0.85 to 1.15 |
-| All 18,000 links and 30,000 viewers were up after | 41 s |
+| For each controller | 1,000 sites, before | After | 3,000 sites, after |
+|---|---|---|---|
+| Packets a second, in; out | 30,700; 28,500 | 5,000; 4,600 | 15,000 to 20,000; 14,000 to 20,000 |
+| Of those, datagrams | 0 | 3,200 | About 10,000 |
+| Cores | 0.74 to 0.89 | 0.35 to 0.49 | 0.83 to 1.15 |
+| All sites had their viewers after, s | 11.8 | 8.0 | 41 |
+
+At 3,000 the sites' own process was nearly full. Its stalls drew the higher figures, and stores of up to 2 s.
+
+A model's script of a herd has three controllers of one core, with 750 links each, and changes 50 budgets three times a second. It wants them served within 30 s.
+
+| Served again after, s | A first start | The path's return | One restart | A restart of all |
+|---|---|---|---|---|
+| [Before](a-herd-of-handshakes.md) | 17 | | | 39 |
+| The first version | 38 | 26 | 0.3 | 40 |
+| With shared questions, cheap reviews, and one repeat of a revision for each round trip | 21, 21 | 7 | 0.2 | Over 60, 32 |
+
+**The restart of all still misses.** At a first start every link is up within 10 s, with no dial wasted. After a restart, eight or nine threads of a cold JVM share the one core evenly: the compilers, the log's replay, the API, the links and the handshakes. The last shards were served 20 s after their election, and about 1,500 handshakes timed out.
+
+With one controller 400 ms from the sites and the others 10, joins at its shards took 16 ms at the median and 29 at p99. A model had measured 905 and 1,235 on 0.7.0.
 
 ## Wrong guesses
 
