@@ -339,6 +339,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [own-loss-under-the-peak-strands-viewers](own-loss-under-the-peak-strands-viewers.md): Own loss just above a shared one strands viewers on the lowest tier.
 - [own-overflow-under-the-peak-is-never-lowered](own-overflow-under-the-peak-is-never-lowered.md): An overflow that a quarter of the viewers have is never lowered.
 - [owner-cut-from-viewers-drops-them](owner-cut-from-viewers-drops-them.md): An owner that its viewers could not reach dropped them all.
+- [owner-with-a-cut-under-way-refills-nothing](owner-with-a-cut-under-way-refills-nothing.md): A cut-off site stayed dark behind a forwarder's old disk.
 - [paced-screen-is-lowered-out-of-turn](paced-screen-is-lowered-out-of-turn.md): When a mixed line shrank, the paced critical screen was lowered first.
 - [paced-viewers-climb-into-an-overflow](paced-viewers-climb-into-an-overflow.md): Paced viewers are tried ever higher into an overflow.
 - [paced-viewers-still-climb](paced-viewers-still-climb.md): Paced viewers still climb after a quiet second or a restart.

@@ -340,9 +340,9 @@ final class TableCopy {
         fallback = theirs.hasFallback() ? new FallbackOverlay(table, standing) : null;
     }
 
-    /** A standby may have missed the very cut that put a declaration in force. */
+    /** A standby may have missed the very cut that put a declaration in force. An owner's unconfirmed cut has put none. */
     private boolean mayRefill() {
-        return isOwn() || !limits.isOverDeclared(delivered());
+        return isOwn() || table.version() == confirmedVersion || !limits.isOverDeclared(delivered());
     }
 
     /**

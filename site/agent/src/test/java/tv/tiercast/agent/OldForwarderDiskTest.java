@@ -110,6 +110,27 @@ class OldForwarderDiskTest {
         assertThat(loadsKbps).containsOnly(0L, 800L);
     }
 
+    @Test
+    void aCutOffOwnerRefillsItsTableThoughACutWasOnItsWayToTheForwarder() {
+        AgentRig site = new AgentRig(1, (id, loop, clockUs) -> new LoadRecorder());
+        var oldDisk = site.forwarder.disk().copy();
+        site.watching(1, 5);
+        site.run(300);
+        site.forwarder.pause();
+        site.controllers.declare(800);
+        site.run(100);
+        site.cutOff();
+        site.forwarder.kill();
+        site.forwarder.disk().restore(oldDisk);
+        site.run(2_000);
+        loadsKbps.clear();
+
+        site.forwarder.restart();
+        site.run(5_000);
+
+        assertThat(loadsKbps).as("the viewer has a picture").anyMatch(kbps -> kbps > 0);
+    }
+
     private final class LoadRecorder extends IdlePlane {
         @Override
         public void deliver(Holdings holdings, LongList viewers, long nowUs) {
