@@ -41,6 +41,7 @@ Read these first. They shaped the product most.
 - [the-review-after-a-cut](the-review-after-a-cut.md): The review waits a second or so, which keeps its moves out of the storm.
 - [a-standbys-cut](a-standbys-cut.md): A standby makes a cut after 50 ms without its owner's pulse.
 - [backlog-at-the-sites](backlog-at-the-sites.md): Behind busy controllers, work waits at the sites and not in the log.
+- [sealed-datagrams](sealed-datagrams.md): Appends, receipts and revisions go by UDP, under one window for each site, and cross a congested uplink.
 - [judging-an-aged-record-again](judging-an-aged-record-again.md): Checking a late record against newer reports was built, measured and dropped.
 - [reading-the-switch-over](reading-the-switch-over.md): A second reading found limits that were really bugs.
 
@@ -114,6 +115,7 @@ Read these first. They shaped the product most.
 - [reading-shapers](reading-shapers.md): Only the shapers on TV's own way count, and how a switch's rows are followed.
 - [freshness-gate](freshness-gate.md): The agent holds back a record whose measurements have expired, and asks for a mend.
 - [noticing-a-cut-off](noticing-a-cut-off.md): A site holds requests back early, and refuses them later.
+- [liveness-by-work](liveness-by-work.md): Agents ask for signs of life only when no receipt brings one, and ask a slow controller less.
 - [requests-across-restarts](requests-across-restarts.md): An agent never carries out a request that was made under another.
 - [remembering-leaves](remembering-leaves.md): The ledger keeps the keys of recent leaves, so any agent gives a retry the same answer.
 - [several-agent-failures](several-agent-failures.md): Viewers check in with every standby, and silence carries over takeovers.

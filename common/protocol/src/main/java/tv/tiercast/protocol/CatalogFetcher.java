@@ -37,7 +37,7 @@ public final class CatalogFetcher<L> {
     /** Room for all that a grant can name, so that its repeat finds them. */
     private static final int MOST_KEPT = 6;
 
-    /** Another controller is asked too, once the first has been silent for so long, */
+    /** Another controller is asked too, once the first has been silent for so long, and for half as long as it had answered, */
     private static final long SILENCE_MS = SiteProtocol.LEASE_MS;
 
     /** or has owed its answer for so long. */
@@ -104,6 +104,12 @@ public final class CatalogFetcher<L> {
     public boolean awaitsCatalogOf(L link) {
         Source source = sources.get(link);
         return source != null && source.awaited != null;
+    }
+
+    /** Whether the link owes a catalog. Its controller must then be heard often, or another is asked too. */
+    public boolean owesCatalog(L link) {
+        Source source = sources.get(link);
+        return source != null && !source.askedMs.isEmpty();
     }
 
     /** Call it for every frame, before {@link #onMessage} for its messages. */
@@ -176,7 +182,8 @@ public final class CatalogFetcher<L> {
         }
     }
 
-    private void advanceAll() {
+    /** Call it now and then while a link owes a catalog, since the others may say nothing. */
+    public void advanceAll() {
         for (L link : List.copyOf(sources.keySet())) {
             Source source = sources.get(link);
             if (source != null) {
@@ -219,7 +226,8 @@ public final class CatalogFetcher<L> {
         return sources.values().stream()
                 .anyMatch(source -> source.askedMs.containsKey(digest)
                         && nowMs - source.askedMs.get(digest) < PATIENCE_MS
-                        && nowMs - source.heardMs < SILENCE_MS);
+                        && nowMs - source.heardMs
+                                < Math.max(SILENCE_MS, (source.heardMs - source.askedMs.get(digest)) / 2));
     }
 
     private void take(Source source, CatalogAnswer answer) {

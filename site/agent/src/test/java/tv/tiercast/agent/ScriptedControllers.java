@@ -1,6 +1,5 @@
 package tv.tiercast.agent;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -126,8 +125,8 @@ final class ScriptedControllers {
     long echoHeldMs;
 
     long announcedCommitMs;
-    long clockAheadMs;
     boolean busy;
+    long clockAheadMs;
     boolean served = true;
     boolean grantsClaims = true;
     boolean settlesRequests = true;
@@ -149,6 +148,7 @@ final class ScriptedControllers {
     long ownerHeardMs;
     private final Map<Link, Long> agentMs = new HashMap<>();
     private final Map<ByteString, Document> catalogs = new HashMap<>();
+    private Link ownersLink;
     private long firstBidMs;
     private long bidMs;
     long siteMinusOwnMs;
@@ -162,8 +162,6 @@ final class ScriptedControllers {
                     .listen(address, () -> loop, platform.network().paced(new Replica(addresses.size())))
                     .address());
         }
-
-        loop.every(100, MILLISECONDS, this::announce);
     }
 
     /** In each of its channels a television's goal is {@link #JOIN_KBPS}. */
@@ -388,6 +386,7 @@ final class ScriptedControllers {
 
     private void onOwner(Link link, FromSite message) {
         ownerHeardMs = loop.nowMs();
+        ownersLink = replicaOf.get(link) == leader ? link : ownersLink;
         siteMinusOwnMs = message.getNowMs() - loop.nowMs();
         keysVersionHeard = message.getKeysVersion();
         if (message.hasHello()) {
@@ -404,6 +403,7 @@ final class ScriptedControllers {
             boolean behind = summary.getKnownRevision() < keeper.declared().revision()
                     || summary.getEntryVersion() < network.getVersion();
             send(link, (behind ? standing() : ToSite.newBuilder()).setWantLinkStates(++questions));
+            surveyUntilNextSummary(link, questions);
         }
         // An answer can come long after newer ones, on a connection that a partition had stalled.
         if (message.getLinkStates().getId() > answeredQuestion) {
@@ -418,6 +418,16 @@ final class ScriptedControllers {
                             .addAllLink(states.getLinkList())
                             .build());
         }
+    }
+
+    /** An owner surveys in each period, though it sends a summary only in every fourth. */
+    private void surveyUntilNextSummary(Link link, long last) {
+        loop.schedule(SiteProtocol.SUMMARY_MS + 1, TimeUnit.MILLISECONDS, () -> {
+            if (questions == last) {
+                send(link, ToSite.newBuilder().setWantLinkStates(++questions));
+                surveyUntilNextSummary(link, questions);
+            }
+        });
     }
 
     private ToSite.Builder standing() {
@@ -520,6 +530,7 @@ final class ScriptedControllers {
                                 .setServed(served)));
         if (echoes) {
             frame.getEchoBuilder()
+                    .setControllerMs(loop.nowMs())
                     .setHeldMs(echoHeldMs)
                     .setAgentMs(echoedMs == 0 ? Math.max(0, timeOfAgentAt(link) - echoLagMs) : echoedMs);
         }
@@ -545,6 +556,10 @@ final class ScriptedControllers {
                 if (!mute.contains(id)) {
                     AgentFrame read = AgentFrame.parseFrom(frame);
                     agentMs.put(link, read.getNowMs() - loop.nowMs());
+                    if (read.hasQuestion()) {
+                        ownerHeardMs = link.equals(ownersLink) ? loop.nowMs() : ownerHeardMs;
+                        send(link, ControllerFrame.newBuilder());
+                    }
                     if (read.hasWantCatalog()) {
                         answer(link, read.getWantCatalog());
                     }

@@ -29,6 +29,7 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.RecentLines;
+import tv.tiercast.runtime.SealedChannel;
 import tv.tiercast.runtime.Urgency;
 
 /** TCP with mutual TLS, and UDP. */
@@ -69,6 +70,7 @@ final class RealNetwork implements Network {
     public Listener listen(Address address, Supplier<Loop> loops, LinkHandler handler) {
         Tls contexts = requireTls();
         Lobby strangers = lobby();
+        HandshakeQueue handshakes = new HandshakeQueue(Runtime.getRuntime().availableProcessors(), System::nanoTime);
         // A plain Bootstrap hands us each accepted channel, so that the caller can choose its loop.
         ChannelFuture bind = new Bootstrap()
                 .group(acceptLoop.get().netty())
@@ -80,7 +82,7 @@ final class RealNetwork implements Network {
                     FirstBytes caller = new FirstBytes(channel);
                     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                     channel.config().setOption(ChannelOption.IP_TOS, Transport.CONTROL_TOS);
-                    SslHandler secured = contexts.server(channel.alloc());
+                    SslHandler secured = contexts.server(channel.alloc(), handshakes.executorFor(channel));
                     new RealLink(channel, secured, loop, handler, guard, why -> refused(caller, why, loop)).install();
                     loop.netty().register(channel);
                     strangers.enter(channel);
@@ -169,7 +171,14 @@ final class RealNetwork implements Network {
 
     @Override
     public DatagramPort bind(Address address, Loop loop, DatagramHandler handler) {
-        return new RealDatagramPort(address, (RealLoop) loop, handler).startReading();
+        return new RealDatagramPort(address, MAX_DATAGRAM_BYTES, (RealLoop) loop, handler).startReading();
+    }
+
+    @Override
+    public DatagramPort bindForChannels(Address address, Loop loop, DatagramHandler handler) {
+        RealDatagramPort port = new RealDatagramPort(address, SealedChannel.MAX_BYTES, (RealLoop) loop, handler);
+        port.markAsControl();
+        return port.startReading();
     }
 
     @Override
