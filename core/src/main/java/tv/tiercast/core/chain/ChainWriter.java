@@ -42,6 +42,7 @@ final class ChainWriter implements Tenure {
     private final TailInstaller installer;
     private final SitePlanner planner = new SitePlanner();
     private final SwitchRoom room = new SwitchRoom();
+    private final TailRiders riders = new TailRiders();
     /** The last turn ended with work left, which has gathered long enough. */
     private boolean interrupted;
 
@@ -118,7 +119,7 @@ final class ChainWriter implements Tenure {
         if (owesRecord || newBudget() != null || !parkings().isEmpty()) {
             return 0;
         }
-        if (!appender.hasRoom(chain.end().size()) || room.triesAMove()) {
+        if (!appender.hasRoom(chain.end().size()) || riders.room(chain) == 0 || room.triesAMove()) {
             return Long.MAX_VALUE;
         }
         if (world.nowMs() < installer.takesDeadlinesAtMs()) {
@@ -149,6 +150,7 @@ final class ChainWriter implements Tenure {
                 : refit(parent);
         plansBlind |= installer.agedVoids() >= MAX_AGED_VOIDS && world.nowMs() >= installer.takesDeadlinesAtMs();
         write(record, parent.version());
+        riders.onVoided(parent.version());
         installer.onVoided(uncutLoadKbps);
         if (early == null) {
             // The next waits for its receipt, so a site that is cut off does not use its versions up.
@@ -188,7 +190,7 @@ final class ChainWriter implements Tenure {
                         chain.end().version());
                 continue;
             }
-            Work work = new Work(unplanned(), newBudget());
+            Work work = new Work(unplanned(), newBudget(), riders.room(chain));
             plansBlind &= !work.requests().isEmpty();
             SiteRecord.Builder record =
                     room.isShort(world.nowMs()) ? planWithinTheSwitch(work, catalog) : plan(work, catalog);
@@ -196,6 +198,7 @@ final class ChainWriter implements Tenure {
                 break;
             }
             write(record == null ? SiteRecord.newBuilder() : record, chain.end().version());
+            riders.onPlanned(chain.end().version(), planner.lastRiders());
         }
         interrupted = false;
     }

@@ -94,6 +94,8 @@ public final class SitePlanner {
     /** It may have made room for a tier that waits to be reserved. */
     private boolean mayReserve;
 
+    private int lastRiders;
+
     public SitePlanner() {
         this(Shortcuts.ALL);
     }
@@ -168,6 +170,7 @@ public final class SitePlanner {
         }
         long planVersion = silent ? ledger.planVersion() : ledger.planVersionAfter(record);
         expected = new Basis(planVersion, draft.loadKbps(), draft.size(), budgetKbps, lineup.version());
+        lastRiders = decision.riders();
         mayResume = !silent;
         mayReserve = !silent && budget.hasTiers() && !Reserves.of(lineup).areComplete();
         links.lines().onPlanned(silent ? ledger.version() : record.getVersion());
@@ -203,6 +206,11 @@ public final class SitePlanner {
         } while (draft.overfillsLine() || draft.misusesLine());
         return RecordWriter.write(draft, new MoveReasons(Priorities.COUNT, false), true)
                 .setThroughSeq(request.getSeq());
+    }
+
+    /** How many of its {@link Work#mostRiders} the last plan has settled. */
+    public int lastRiders() {
+        return lastRiders;
     }
 
     /** The caller has changed the last record, in ways that its load and size need not show. */
@@ -244,7 +252,7 @@ public final class SitePlanner {
         if (!idle && !now.work.requests().isEmpty() && now.links.lines().areMakingRoom()) {
             rationing.raiseClaimants();
         }
-        return rationing.finish(idle ? rationing.admit(now.work.requests(), now.work.frugal()) : 0);
+        return rationing.finish(idle ? rationing.admit(now.work.requests(), now.work.frugal(), now.work.mostRiders()) : 0);
     }
 
     /** A cut, an opening or a new lineup: everyone is placed anew, and requests wait. */
@@ -273,7 +281,7 @@ public final class SitePlanner {
             return null;
         }
         if (!holds.isReviewDue(draft.ledger) && shortcuts != Shortcuts.NONE) {
-            return draft.misusesLine() ? null : new Decision(draft, new MoveReasons(Priorities.COUNT, false), settled);
+            return draft.misusesLine() ? null : new Decision(draft, new MoveReasons(Priorities.COUNT, false), settled, 0);
         }
         Rationing rationing = rationing(now, draft, holds);
         rationing.settle(false);

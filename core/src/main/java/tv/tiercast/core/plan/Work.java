@@ -14,25 +14,31 @@ import tv.tiercast.protocol.site.UnheardCut;
  * What a site's next record must deal with.
  *
  * @param requests in order, from the ledger's {@code throughSeq + 1}. The record's {@code through_seq} says how many
- *     it settled. While the budget binds that is one, or a run of renewals, or none if the record has something else to do.
+ *     it settled. While the budget binds that is one, or a run that takes no uplink, or none if the record has something else to do.
  * @param budget the budget that replaces the ledger's
  * @param opening only in the record that fits a site as it is opened: the uplink before a standby's cut, if one stands
  * @param frugal whether a viewer that is admitted while the budget binds stays in its cheapest seat until a review
+ * @param mostRiders while the budget binds, how many requests other than renewals may share the record
  */
 public record Work(
         List<SiteRequest> requests,
         @Nullable Budget budget,
         @Nullable UnheardCut opening,
-        boolean frugal) {
+        boolean frugal,
+        int mostRiders) {
     public static final Work NONE = new Work(List.of(), null);
 
     public Work(List<SiteRequest> requests, @Nullable Budget budget) {
-        this(requests, budget, null, false);
+        this(requests, budget, Integer.MAX_VALUE);
+    }
+
+    public Work(List<SiteRequest> requests, @Nullable Budget budget, int mostRiders) {
+        this(requests, budget, null, false, mostRiders);
     }
 
     /** Places everyone anew, in a ledger that was put together from several, and may fit neither budget nor lineup. */
     public static Work opening(Budget budget, UnheardCut before) {
-        return new Work(List.of(), budget, before, false);
+        return new Work(List.of(), budget, before, false, 0);
     }
 
     public static Work of(List<SiteRequest> requests) {
@@ -44,12 +50,12 @@ public record Work(
     }
 
     public static Work frugal(SiteRequest request) {
-        return new Work(List.of(request), null, null, true);
+        return new Work(List.of(request), null, null, true, 1);
     }
 
     /** The same, without what its requests say of their viewers' links. */
     public Work unmeasured() {
-        return new Work(requests.stream().map(RequestReports::leftOutOf).toList(), budget, opening, frugal);
+        return new Work(requests.stream().map(RequestReports::leftOutOf).toList(), budget, opening, frugal, mostRiders);
     }
 
     boolean isEmpty() {
@@ -73,10 +79,10 @@ public record Work(
     }
 
     Work withBudget(Budget other) {
-        return new Work(requests, other, opening, frugal);
+        return new Work(requests, other, opening, frugal, mostRiders);
     }
 
     Work withFirstRequests(int count) {
-        return count == requests.size() ? this : new Work(requests.subList(0, count), budget, opening, frugal);
+        return count == requests.size() ? this : new Work(requests.subList(0, count), budget, opening, frugal, mostRiders);
     }
 }

@@ -16,7 +16,7 @@ import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.SiteKey;
 
-/** More requests than the planner takes at once. The budget binds, so each takes a record of its own. */
+/** More requests than the planner takes at once. The budget binds. */
 class RequestStormTest extends SiteThatPlans {
     private final List<Player> crowd =
             LongStream.range(100, 1_100).mapToObj(id -> greeted(id, BASIC)).toList();
@@ -30,7 +30,20 @@ class RequestStormTest extends SiteThatPlans {
 
     @Test
     void theLaneSendsWhatItHasPlannedAfterEachTurn() {
-        pileUpRequests();
+        pileUpRequests(5);
+        rig.await("the answers", 2_000, () -> answered() == crowd.size());
+
+        assertThat(controllers.proposed().size()).as("riders share records").isLessThan(crowd.size() / 10);
+        assertThat(controllers.appends).hasSizeGreaterThan(crowd.size() / 256);
+    }
+
+    /** There is no room for their channel, so each request takes a record of its own. */
+    @Test
+    void soItDoesIfNoneCanShareARecord() {
+        rig.setCapacity(400);
+        rig.run(3_000);
+        controllers.appends.clear();
+        pileUpRequests(6);
         rig.await("the answers", 2_000, () -> answered() == crowd.size());
 
         assertThat(controllers.proposed()).hasSizeGreaterThan(crowd.size());
@@ -42,7 +55,7 @@ class RequestStormTest extends SiteThatPlans {
 
     @Test
     void requestsThatHaveWaitedArePlannedInTheOrderOfTheirPriorities() {
-        pileUpRequests();
+        pileUpRequests(5);
         critical.outcome(500);
 
         assertThat(controllers.settled.get(1).getViewer()).isEqualTo(critical.id);
@@ -77,12 +90,12 @@ class RequestStormTest extends SiteThatPlans {
     }
 
     /** They wait through a short silence of the controllers, and the critical one comes last. */
-    private void pileUpRequests() {
+    private void pileUpRequests(int channel) {
         rig.cluster.pause();
         rig.run(300);
-        crowd.forEach(player -> player.ask(5));
+        crowd.forEach(player -> player.ask(channel));
         rig.run(50);
-        critical.ask(5);
+        critical.ask(channel);
         rig.run(50);
         rig.cluster.resume();
     }

@@ -4,8 +4,6 @@ import static java.util.Comparator.comparingInt;
 
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,6 +42,7 @@ public final class Rationing {
     private final boolean recovering;
     private int fits;
     private int judgedFits;
+    private int riders;
     private boolean denied;
     private boolean offered;
     private boolean cut;
@@ -160,39 +159,15 @@ public final class Rationing {
         raiseClaimants(Priorities.COUNT - 1, 0);
     }
 
-    /** Settles the renewals with which these requests begin, or else at most one request. Returns how many. */
-    public int admit(List<SiteRequest> requests, boolean frugal) {
-        LongSet askers = new LongOpenHashSet(0);
-        int settled = 0;
-        while (settled < requests.size()
-                && askers.add(requests.get(settled).getViewer())
-                && renewInPlace(requests.get(settled))) {
-            settled++;
+    /** Settles the {@link FreeRequests} with which these begin, or else at most one request. Returns how many. */
+    public int admit(List<SiteRequest> requests, boolean frugal, int mostRiders) {
+        if (requests.isEmpty()) {
+            return 0;
         }
+        FreeRequests free = new FreeRequests(site, holds, requests.size() > 1 ? claims.unclaimedKbps() : null);
+        int settled = free.settle(requests, mostRiders);
+        riders = free.riders();
         return settled == 0 && admitFirst(requests, frugal) ? 1 : settled;
-    }
-
-    /**
-     * Returns whether the request asks for nothing new, and is now settled with its viewer in the same group. It is made no
-     * offer, so it neither takes nor frees room, and any number can share a record. Reviews raise its viewer like any other.
-     */
-    private boolean renewInPlace(SiteRequest request) {
-        if (draft.onlyRenews(request)) {
-            RequestScreening.renew(draft, request);
-            return true;
-        }
-        if (!draft.asksAgain(request)) {
-            return false;
-        }
-        Seat present = draft.seatOf(request.getViewer());
-        Seat seat = draft.seatFor(request);
-        if (seat.kbps() != present.kbps() || seat.rank != present.rank) {
-            return false;
-        }
-        if (RequestScreening.passes(draft, request, present)) {
-            new Admission(site, claims, holds).swap(present, seat);
-        }
-        return true;
     }
 
     /**
@@ -200,9 +175,6 @@ public final class Rationing {
      * needs, the record raises them instead, and the next one sees whether the request fits in what they have left.
      */
     private boolean admitFirst(List<SiteRequest> requests, boolean frugal) {
-        if (requests.isEmpty()) {
-            return false;
-        }
         SiteRequest request = requests.get(0);
         Seat present = draft.seatOf(request.getViewer());
         if (!RequestScreening.passes(draft, request, present)) {
@@ -279,7 +251,7 @@ public final class Rationing {
         // What a viewer is given becomes what it holds, which may change its preference.
         draft.forEachRearrangedChannel(site.survey.outdated::add);
         site.survey.outdated.addAll(draft.barred.channels());
-        return new Decision(draft, new MoveReasons(cut ? Priorities.COUNT : favouredRank, recovering), settled);
+        return new Decision(draft, new MoveReasons(cut ? Priorities.COUNT : favouredRank, recovering), settled, riders);
     }
 
     /** Returns whether the draft stands. No rank may open or enter a group unless the claims above it still fit beside what it has. */

@@ -50,6 +50,15 @@ final class SurveyedDraft {
         }
     }
 
+    /** The same for one whose seats the draft has replaced behind its audience's back. */
+    void surveyAnew(int channel) {
+        Ladder ladder = draft.lineup.ladder(channel);
+        if (ladder != null) {
+            audiences.remove(channel);
+            survey(audience(ladder));
+        }
+    }
+
     /** Surveys a channel whose viewers have changed, with each in the best of its open groups. */
     void refresh(ChannelAudience audience) {
         survey(audience);

@@ -2,6 +2,7 @@ package tv.tiercast.core.plan.ration;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
@@ -59,6 +60,14 @@ final class WaitingClaims {
     /** The same for each rank through this one. */
     Above[] aboveEach(int rank) {
         return aboveEach(rank, -1);
+    }
+
+    /** For each rank, the uplink that is free or spent on lower ones, less the claims above it. */
+    long[] unclaimedKbps() {
+        Above[] above = aboveEach(Priorities.COUNT - 1);
+        long[] kbps = new long[above.length];
+        Arrays.setAll(kbps, rank -> roomKbps(rank, budgetKbps) - above[rank].keptKbps);
+        return kbps;
     }
 
     /** Whether the claims above a rank can all be met without lowering that rank or those above it. */
