@@ -100,18 +100,7 @@ final class TailInstaller {
 
     /** Whether a record that is planned now has a fair chance of being installed, and leaves the rest of the tail one. */
     boolean mayGrow() {
-        return !broken && !holdsEndedCut() && !passesAboveTheLimit() && !drainsBeforeARise() && !holdsAgedRecord();
-    }
-
-    /** All that follows it will be voided, and would only keep busy controllers from storing what replaces it. */
-    private boolean holdsAgedRecord() {
-        long nowMs = parts.world().nowMs();
-        for (Chain.Entry entry : chain.entries()) {
-            if (entry.version() > sentVersion && expiryMs(entry.step().getRecord()) <= nowMs) {
-                return true;
-            }
-        }
-        return false;
+        return !broken && !holdsEndedCut() && !passesAboveTheLimit() && !drainsBeforeARise();
     }
 
     /** What is planned under a flap's higher limit would have the whole tail voided at the next dip, and so on without end. */

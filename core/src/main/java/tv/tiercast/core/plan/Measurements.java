@@ -199,10 +199,14 @@ public final class Measurements {
         return allChanged || !changed.isEmpty();
     }
 
-    /** The viewers whose links changed since the last call; null if there were too many to list. */
+    /**
+     * The viewers whose links changed since the last call; null if they are so many that it is quicker to look at all. That
+     * goes by the site, of which a successor has measured few.
+     */
     @Nullable
-    LongList takeChanges() {
-        LongList taken = allChanged ? null : changed.isEmpty() ? LongList.of() : new LongArrayList(changed);
+    LongList takeChanges(int viewers) {
+        boolean tooMany = allChanged || changed.size() > 64 + viewers / 4;
+        LongList taken = tooMany ? null : changed.isEmpty() ? LongList.of() : new LongArrayList(changed);
         changed.clear();
         allChanged = false;
         news = false;
@@ -224,7 +228,7 @@ public final class Measurements {
     private void noteChange(long viewer) {
         if (!allChanged) {
             changed.add(viewer);
-            allChanged = changed.size() > 64 + links.size() / 4;
+            allChanged = changed.size() > Ledger.MAX_VIEWERS;
         }
     }
 }

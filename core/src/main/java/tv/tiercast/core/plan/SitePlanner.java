@@ -128,7 +128,7 @@ public final class SitePlanner {
             }
         }
         measurements.expireRequests(siteNowMs);
-        LongList listed = measurements.takeChanges();
+        LongList listed = measurements.takeChanges(ledger.size());
         LongList changed = asExpected && fresh == wasFresh && !work.upsets(ledger, lineup) ? listed : null;
         wasFresh = fresh;
         boolean marked = holds.wasScarce() || (wasTight && changed != null);
@@ -142,7 +142,7 @@ public final class SitePlanner {
         Decision decision = decide(now, holds);
         while (decision == null) {
             survey = null;
-            now = now.with(measurements.takeChanges());
+            now = now.with(measurements.takeChanges(ledger.size()));
             decision = decide(now, holds);
         }
         Draft draft = decision.draft();

@@ -71,7 +71,7 @@ class CohortsTest {
         }
 
         void check(Ledger ledger) {
-            roster.noteChanges(ledger, measurements.takeChanges());
+            roster.noteChanges(ledger, measurements.takeChanges(ledger.size()));
             Draft kept = new Draft(ledger, lineup, measurements.asSource(true, 0), roster, new BarredRises());
             Draft fresh = new Draft(
                     ledger, lineup, measurements.asSource(true, 0), new CohortRoster(lineup, false), new BarredRises());

@@ -27,6 +27,9 @@ final class PlannerInputs {
     /** Less than a tick of the lane. */
     private static final long BETWEEN_PARTS_MS = 8;
 
+    /** So many requests take some milliseconds, for which a cut may have to wait. */
+    private static final int MOST_IN_A_RECORD = 128;
+
     private final Audience audience;
     private final Supplier<ShardRoute> shard;
     private final Measurements none = new Measurements();
@@ -134,7 +137,7 @@ final class PlannerInputs {
 
     /** Each is described only when it is read, since under a binding budget a turn gets through few of them. */
     List<SiteRequest> requestsAfter(long seq, long nowMs) {
-        int count = audience.plannableAfter(seq, nowMs);
+        int count = Math.min(MOST_IN_A_RECORD, audience.plannableAfter(seq, nowMs));
         return new AbstractList<>() {
             @Override
             public SiteRequest get(int index) {

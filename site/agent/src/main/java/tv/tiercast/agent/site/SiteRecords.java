@@ -28,8 +28,13 @@ import tv.tiercast.runtime.CutStage;
 
 /** Passes a site's events to its {@link SiteSteward}, and tells viewers what that has delivered. */
 final class SiteRecords {
-    /** The planner takes these in the order of their arrival, so they are few enough for it to take in some milliseconds. */
+    /**
+     * So many requests, and one for so many viewers, may wait for the planner. It takes them in the order of their arrival, so
+     * they are only about what a busy lane plans in one turn.
+     */
     private static final int MOST_UNPLANNED = 128;
+
+    private static final int VIEWERS_PER_UNPLANNED = 64;
 
     /** Counting a shortage looks at every viewer, so a larger site does it less often. */
     private static final long RECOUNT_MS_PER_VIEWER = 3;
@@ -101,7 +106,7 @@ final class SiteRecords {
 
     long lastSeqAllowed() {
         Chain chain = steward.chain();
-        return chain == null ? 0 : chain.end().throughSeq() + MOST_UNPLANNED;
+        return chain == null ? 0 : chain.end().throughSeq() + MOST_UNPLANNED + chain.end().size() / VIEWERS_PER_UNPLANNED;
     }
 
     void take(ControllerLink from, ToSite message, long nowMs) {

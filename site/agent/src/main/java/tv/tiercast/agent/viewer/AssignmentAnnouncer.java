@@ -73,9 +73,14 @@ final class AssignmentAnnouncer {
         owe(session, 0);
     }
 
-    /** Only its assignment's number is new, which can wait until it has had time to report. The repeats of a move go on. */
+    /**
+     * Only its assignment's number is new, which can wait until it has had time to report. The repeats of a move go on.
+     * A viewer that is away would confirm to the wrong agent, and hears it with the call that brings it here.
+     */
     void oweNumber(Session session, boolean confirmedLast, long nowMs) {
-        if (confirmedLast || session.reminderOrder == 0) {
+        ViewerEndpoint to = session.endpoint();
+        boolean awaitsCall = session.away && to != null && !to.isLossless();
+        if (!awaitsCall && (confirmedLast || session.reminderOrder == 0)) {
             owe(session, nowMs + UNHURRIED_MS);
         }
     }

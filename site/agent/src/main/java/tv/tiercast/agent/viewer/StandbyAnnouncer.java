@@ -32,6 +32,9 @@ final class StandbyAnnouncer {
     private static final long FIRST_PAUSE_MS = 1_000;
     /** A storm's moves go first. */
     private static final long AFTER_TAKEOVER_MS = 300;
+    /** A call before the opening takes time from that, and lacks the viewer's new number. It waits for so much longer at most. */
+    private static final long FOR_OPENING_MS = 1_000;
+
     /** The last owner may not have told the viewers that it moved this shortly before its end. */
     private static final long UNTOLD_MS = 1_000;
 
@@ -64,6 +67,7 @@ final class StandbyAnnouncer {
     private boolean standingIn;
     private long lastStandbyId;
     private long dueMs = NEVER;
+    private long openedByMs;
     private long callWaitingMs;
     private int round;
     private int next;
@@ -92,6 +96,7 @@ final class StandbyAnnouncer {
         lastMoves.forEach(move -> announcer.oweStill(move.session));
         lastMoves.clear();
         begin(nowMs + AFTER_TAKEOVER_MS);
+        openedByMs = dueMs + FOR_OPENING_MS;
     }
 
     /** In place of an owner that stands still: tells once those that were moved just now. They confirm to the owner. */
@@ -282,7 +287,7 @@ final class StandbyAnnouncer {
     void advance(long nowMs) {
         noteNews(nowMs);
         callWaiting(nowMs);
-        if (nowMs < dueMs) {
+        if (nowMs < dueMs || (nowMs < openedByMs && !site.caughtUp())) {
             return;
         }
         for (List<Session> all = sessions.all(); next < all.size(); next++) {
