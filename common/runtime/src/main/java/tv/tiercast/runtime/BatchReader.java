@@ -15,6 +15,15 @@ public final class BatchReader {
     /** More than a socket holds, so only senders that outrun the reader can make it give up. */
     private static final int MOST_AT_ONCE = 65_536;
 
+    /** A full socket takes a whole core less time. A loop that needs more is short of CPU, and has requests to answer too. */
+    private static final long LONGEST_CATCHING_UP_NANOS = 300_000_000;
+
+    /** So many are read however long that takes, as it may if the loop stalls again. */
+    private static final int LEAST_AT_ONCE = 12_288;
+
+    /** The socket then overflows whatever is done, and only its usual turns read it. */
+    private static final long AFTER_GIVING_UP_NANOS = 3_000_000_000L;
+
     /** Called on the port's loop. */
     public interface Handler {
         /** Takes a batch. The backlog is how many more than usual have been read, these included, since the socket was last empty */
@@ -51,14 +60,19 @@ public final class BatchReader {
     public void catchUp() {
         if (loop.nowNanos() - caughtUpNanos > HARMLESS_LAG_NANOS) {
             boolean hasTask = reading;
+            long startNanos = loop.nowNanos();
             int read = 0;
             do {
                 readBatch();
                 read += DatagramBatch.MAX_SIZE;
-            } while (reading && read < MOST_AT_ONCE);
-            caughtUpNanos = loop.nowNanos();
+            } while (reading && mayCatchUp(read, loop.nowNanos() - startNanos));
+            caughtUpNanos = loop.nowNanos() + (reading ? AFTER_GIVING_UP_NANOS : 0);
             reading = hasTask;
         }
+    }
+
+    private static boolean mayCatchUp(int read, long tookNanos) {
+        return read < (tookNanos < LONGEST_CATCHING_UP_NANOS ? MOST_AT_ONCE : LEAST_AT_ONCE);
     }
 
     /** It goes on for as long as it has just had to wait, or longer. Otherwise a busy loop would read every report too late. */

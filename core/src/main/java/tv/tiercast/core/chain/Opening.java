@@ -88,13 +88,25 @@ final class Opening {
             ledger.apply(requireNonNull(record).setWallMs(wallMs).build());
             return ledger;
         };
-        Ledger opened = source.rollsForward() ? fitDoubtedLast(start, fitting) : fitting.apply(start);
+        Ledger opened = start;
+        if (!fitsAsItIs(start, catalog, work.budget())) {
+            opened = source.rollsForward() ? fitDoubtedLast(start, fitting) : fitting.apply(start);
+        }
         Invariants.require(opened.size() == newest.size(), "an opening keeps every viewer");
         return opened.snapshot().toBuilder()
                 .setVersion(version)
                 .clearNumber()
                 .addAllNumber(Collections.nCopies(opened.size(), version))
                 .build();
+    }
+
+    /** A table that its last owner has planned under these very terms needs no plan, which would look at every viewer. */
+    private boolean fitsAsItIs(Ledger table, Lineup catalog, @Nullable Budget budget) {
+        return !source.rollsForward()
+                && newest.version() == tableVersion
+                && table.parked() == 0
+                && table.budget().equals(budget)
+                && catalog.under(table.budget()).isThatOf(table);
     }
 
     /**

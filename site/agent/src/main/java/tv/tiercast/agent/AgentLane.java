@@ -1,5 +1,7 @@
 package tv.tiercast.agent;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Collections2;
@@ -47,6 +49,9 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     private static final long VIEWERS_TAKEN_OVER_PER_S = 5_000;
 
+    /** A site plans only if it has just heard the controllers, so a lane that is behind must look at its sockets between sites. */
+    private static final long WOKEN_SLICE_NANOS = 10_000_000;
+
     private final Platform platform;
     private final Loop loop;
     private final SiteClock clock;
@@ -59,7 +64,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
     private final Pulse pulse;
     private final CutsFirst cuts;
     private final Consumer<Topology> topologies;
-    private List<GuardedSite> woken = new ArrayList<>();
+    private final Queue<GuardedSite> woken = new ArrayDeque<>();
 
     AgentLane(
             Platform platform,
@@ -261,10 +266,15 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     private void advanceWoken() {
         // A site that wakes itself again waits for the next turn.
-        List<GuardedSite> due = woken;
-        woken = new ArrayList<>();
-        due.forEach(this::advance);
+        long endNanos = loop.nowNanos() + WOKEN_SLICE_NANOS;
+        for (int due = woken.size(); due > 0 && (loop.nowNanos() - endNanos < 0 || cuts.holdsLane()); due--) {
+            advance(woken.element());
+            woken.remove();
+        }
         flush(clock.nowMs());
+        if (!woken.isEmpty()) {
+            loop.execute(this::advanceWoken);
+        }
     }
 
     private void tick(ViewerLane viewers, PlanningTurns turns, SiteSweep sweep) {

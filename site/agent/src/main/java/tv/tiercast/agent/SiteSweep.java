@@ -14,7 +14,7 @@ import tv.tiercast.runtime.Loop;
 final class SiteSweep implements Runnable {
     private static final long SLICE_NANOS = 100_000;
 
-    /** After this long it gives way to nothing, so that an overloaded lane still does its chores. */
+    /** After this long it gives way to no cut, and goes on for as long at a time, so that an overloaded lane still does its chores. */
     private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(25);
 
     private final Loop loop;
@@ -51,7 +51,7 @@ final class SiteSweep implements Runnable {
             return;
         }
         while (next < chores.size()) {
-            if (patient && loop.nowNanos() - startNanos > SLICE_NANOS) {
+            if (loop.nowNanos() - startNanos > (patient ? SLICE_NANOS : PATIENCE_NANOS)) {
                 scheduled = true;
                 loop.schedule(0, NANOSECONDS, this); // unlike a task, a timer waits for a look at the sockets
                 return;

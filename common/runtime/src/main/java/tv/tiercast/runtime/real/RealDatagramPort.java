@@ -33,7 +33,7 @@ final class RealDatagramPort implements DatagramPort {
     private static final int BATCH = 64;
     private static final int BATCHES_PER_READ = 4;
     /** Those that only go into a backlog take a microsecond or two each. */
-    private static final int BATCHES_PER_READ_AHEAD = 32;
+    private static final int BATCHES_PER_READ_AHEAD = 128;
 
     private static final int BUFFER_BYTES = 16 << 20; // the kernel lowers this to its own limit
 
@@ -172,6 +172,7 @@ final class RealDatagramPort implements DatagramPort {
                 receiver = socket;
                 recipient = null;
                 batches.onBatch(batch, unusual);
+                socket.shareWithBacklog();
             });
         };
         // A socket for every address needs none, as each address that is written to gets a companion.
@@ -183,7 +184,7 @@ final class RealDatagramPort implements DatagramPort {
     }
 
     private void readAhead(RealDatagramPort socket) {
-        socket.backlog = new DatagramBacklog<>(loop, arrival -> {
+        socket.backlog = new DatagramBacklog<>(loop, () -> socket.quiet != null, arrival -> {
             int length = arrival.bytes.remaining();
             arrival.bytes.get(data, 0, length);
             handle(socket, arrival.from, arrival.recipient, length);
@@ -193,6 +194,12 @@ final class RealDatagramPort implements DatagramPort {
                 .config()
                 .<FixedRecvByteBufAllocator>getRecvByteBufAllocator()
                 .maxMessagesPerRead(socket.mostPerRead);
+    }
+
+    private void shareWithBacklog() {
+        if (backlog != null && !backlog.isEmpty()) {
+            backlog.takeShare();
+        }
     }
 
     /** Takes the datagram in {@link #data}, which has come to this socket or to a companion. */
@@ -228,6 +235,7 @@ final class RealDatagramPort implements DatagramPort {
 
     @Override
     public void catchUp() {
+        shareWithBacklog();
         if (quiet != null) {
             quiet.catchUp();
         } else if (companions != null) {

@@ -15,6 +15,8 @@ class DatagramBacklogTest {
 
     private final Queue<Runnable> timers = new ArrayDeque<>();
     private long nowNanos;
+    private boolean areRepeated = true;
+    private int handled;
     private long longestWaitNanos;
 
     private final Loop loop = Reflection.newProxy(Loop.class, (proxy, method, arguments) -> {
@@ -27,9 +29,10 @@ class DatagramBacklogTest {
 
     private record Datagram(int number, long sentNanos) {}
 
-    private final DatagramBacklog<Datagram> backlog = new DatagramBacklog<>(loop, datagram -> {
+    private final DatagramBacklog<Datagram> backlog = new DatagramBacklog<>(loop, () -> areRepeated, datagram -> {
         longestWaitNanos = Math.max(longestWaitNanos, nowNanos - datagram.sentNanos());
         nowNanos += HANDLING_NANOS;
+        handled++;
     });
 
     @Test
@@ -41,9 +44,19 @@ class DatagramBacklogTest {
     @Test
     void aDatagramIsHandledInTimeThoughTheyComeTooFastForTheLoop() {
         receiveEvery(HANDLING_NANOS);
-        OpenBug.breaks(
-                "A lane that is short of CPU leaves requests unanswered.",
-                () -> assertThat(longestWaitNanos).isLessThan(1_250 * MS)); // "pending" follows within 750 ms
+        assertThat(longestWaitNanos).isLessThan(1_250 * MS); // "pending" follows within 750 ms
+        assertThat(handled * HANDLING_NANOS).as("the time spent on them").isGreaterThan(5_000 * MS);
+    }
+
+    @Test
+    void oneThatItsSenderWillNotRepeatIsHandledHoweverLate() {
+        areRepeated = false;
+        backlog.add(new Datagram(0, 0));
+        nowNanos = 5_000 * MS;
+
+        timers.remove().run();
+
+        assertThat(handled).isOne();
     }
 
     private void receiveEvery(long betweenNanos) {

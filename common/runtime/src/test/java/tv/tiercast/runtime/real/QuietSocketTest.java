@@ -137,7 +137,7 @@ class QuietSocketTest {
     @Test
     void aFullBacklogHandlesItsOldestAndLosesNone() throws Exception {
         BlockingQueue<Integer> handled = new LinkedBlockingQueue<>();
-        DatagramBacklog<Integer> full = new DatagramBacklog<>(loop, handled::add);
+        DatagramBacklog<Integer> full = new DatagramBacklog<>(loop, () -> false, handled::add);
         int count = DatagramBacklog.MOST_WAITING + 2;
         CompletableFuture.runAsync(
                         () -> {

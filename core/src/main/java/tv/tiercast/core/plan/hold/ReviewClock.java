@@ -20,16 +20,19 @@ final class ReviewClock {
     private long settledAtLastReview;
     private long dueMs = NOT_STARTED;
     private boolean linksChanged = true;
-    private long afterCutMs;
+    private long restUntilMs;
 
     /** {@code phase}, from 0 to 1, spreads the reviews of sites that start together. */
     ReviewClock(double phase) {
         this.phase = phase;
     }
 
-    /** Only the first call counts. */
-    void startAt(long nowMs) {
-        dueMs = dueMs == NOT_STARTED ? nowMs + (long) (PERIOD_MS * (0.2 + 0.8 * phase)) : dueMs;
+    /** Only the first call counts. A successor rests at first, since it has measured nobody, and requests have waited for it. */
+    void startAt(long nowMs, long restMs) {
+        if (dueMs == NOT_STARTED) {
+            dueMs = nowMs + (long) (PERIOD_MS * (0.2 + 0.8 * phase));
+            restUntilMs = nowMs + restMs;
+        }
     }
 
     long dueMs(long version) {
@@ -43,12 +46,12 @@ final class ReviewClock {
 
     /** Its viewers are switching groups, and all the sites of a storm should not be reviewed together. */
     void noteCut(long nowMs) {
-        afterCutMs = nowMs + (long) (AFTER_CUT_MS * (1 + phase / 2));
+        restUntilMs = nowMs + (long) (AFTER_CUT_MS * (1 + phase / 2));
     }
 
-    /** As {@link #hurry}, but a cut is left to settle first. */
-    void hurryUnlessCut() {
-        dueMs = Math.min(dueMs, afterCutMs);
+    /** As {@link #hurry}, but a cut or a takeover is left to settle first. */
+    void hurryAfterRest() {
+        dueMs = Math.min(dueMs, restUntilMs);
         linksChanged = true;
     }
 

@@ -22,7 +22,7 @@ import tv.tiercast.protocol.site.UnheardCut;
  * in the site's records: the uplink's hold, who has a claim, and when requests were refused.
  */
 public final class SiteHolds {
-    /** An offer to a whole site of 50,000 takes up to 25 ms, and is then made at most twice a second. */
+    /** An offer to a whole site of 50,000 takes up to 25 ms, and is then made at most twice a second. So long the first waits, too. */
     private static final int VIEWERS_PER_MS_OF_REST = 100;
 
     private final long clockId;
@@ -108,7 +108,7 @@ public final class SiteHolds {
 
         offsetMs = offsetMs == null ? nowMs - siteNowMs : offsetMs;
         nowMs = Math.max(nowMs, siteNowMs + offsetMs);
-        reviews.startAt(nowMs);
+        reviews.startAt(nowMs, ledger.size() / VIEWERS_PER_MS_OF_REST);
 
         fresh = nowFresh;
         claimantIsBack &= scarce;
@@ -155,7 +155,7 @@ public final class SiteHolds {
     public void followWaiting(Draft draft, @Nullable LongList changed) {
         silent.follow(draft, changed, true);
         if (changed == null) {
-            reviews.hurryUnlessCut();
+            reviews.hurryAfterRest();
         }
     }
 

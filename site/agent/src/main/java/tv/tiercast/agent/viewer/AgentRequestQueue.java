@@ -24,6 +24,10 @@ import tv.tiercast.protocol.viewer.ToViewer;
  */
 final class AgentRequestQueue {
     static final long PENDING_AFTER_MS = 500;
+
+    /** A request that took so long to reach the queue, as behind a crowd's datagrams, cannot wait to be told that it is pending. */
+    private static final long LONG_UNREAD_MS = 750;
+
     static final int MAX_UNSETTLED = 20_000;
     static final int MAX_UNDER_WAY = 4_096;
     /** Few viewers still wait after this, so a request that has not been planned is refused. */
@@ -109,10 +113,8 @@ final class AgentRequestQueue {
         ask.session.requests.waiting = ask;
         // Behind a request that is late already, this one will be too, and its viewer can spare us its retries.
         PendingRequest oldest = underWay.isEmpty() ? waiting.peek() : underWay.get(underWay.firstLongKey());
-        if (oldest != null
-                && !oldest.settled
-                && isLate(oldest, ask.arrivedMs)
-                && site.obstacle(ask.arrivedMs) == null) {
+        boolean behindLate = oldest != null && !oldest.settled && isLate(oldest, ask.arrivedMs);
+        if ((behindLate || ask.ageAtArrivalMs() >= LONG_UNREAD_MS) && site.obstacle(ask.arrivedMs) == null) {
             tellPending(ask, ask.arrivedMs);
         }
         waiting.add(ask);
@@ -411,6 +413,7 @@ final class AgentRequestQueue {
     private void tellPending(PendingRequest ask, long nowMs) {
         if (!ask.toldPending && !ask.settled && !ask.isOurs()) {
             ask.toldPending = true;
+            ask.toldPendingMs = nowMs;
             reply(ask.session, ask.pending().build(), nowMs);
         }
     }

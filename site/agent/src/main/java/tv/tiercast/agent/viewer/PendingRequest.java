@@ -18,6 +18,9 @@ final class PendingRequest {
     /** A viewer cannot take a request back, so a tentative leave speaks for it only this long. */
     private static final long TENTATIVE_FOR_MS = 500;
 
+    /** Less than the pause of a viewer that has heard "pending". */
+    private static final long CROSSING_MS = 400;
+
     final Session session;
     final long madeUnder;
     final long id;
@@ -44,6 +47,7 @@ final class PendingRequest {
 
     long seq;
     boolean toldPending;
+    long toldPendingMs;
     boolean settled;
     private Reason end = Reason.LEFT;
 
@@ -107,6 +111,18 @@ final class PendingRequest {
                 .setDevice(ledger.device(slot))
                 .build();
         return new PendingRequest(member, request, priority, ticket, nowMs);
+    }
+
+    /** By its id, which is its date. */
+    long ageAtArrivalMs() {
+        return arrivedMs - id / 1_000;
+    }
+
+    /** A crowd's retries queue up behind the first, so most have crossed its "pending". */
+    boolean needsAnswerToRetry(ViewerEndpoint from, long nowMs) {
+        return toldPending && !from.isLossless()
+                ? nowMs - toldPendingMs >= CROSSING_MS
+                : nowMs - arrivedMs >= AgentRequestQueue.PENDING_AFTER_MS;
     }
 
     long key() {

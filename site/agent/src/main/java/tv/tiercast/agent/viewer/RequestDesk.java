@@ -106,7 +106,7 @@ final class RequestDesk {
         boolean ours = ViewerClock.same(ask.madeUnder, site.clockId());
         PendingRequest unsettled = ours ? history.unsettled(ask.id) : null;
         boolean reused = history.knowsAsAnother(ask);
-        if (unsettled != null && !reused && nowMs - unsettled.arrivedMs < AgentRequestQueue.PENDING_AFTER_MS) {
+        if (unsettled != null && !reused && !unsettled.needsAnswerToRetry(from, nowMs)) {
             return;
         }
         Answer answer;
