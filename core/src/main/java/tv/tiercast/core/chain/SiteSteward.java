@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Tenure.Outcome;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
@@ -286,6 +285,14 @@ public final class SiteSteward {
         }
     }
 
+    /** The planning of a cut that is due. Any thread may run it, if nothing else touches the site until the next {@link #advance}. */
+    public Runnable draftCut() {
+        SiteLimits.EarlyCut cut = tenure instanceof ChainWriter writer
+                ? writer.earlyCut()
+                : mayActUnheard() ? parts.limits().earlyCutOf(copy.delivered()) : null;
+        return cut == null ? () -> {} : () -> parts.draft().plan(cut);
+    }
+
     /** Does all that is due. */
     public void advance() {
         parts.limits().forgetDropsIfUnheard();
@@ -295,6 +302,7 @@ public final class SiteSteward {
         if (tenure != null) {
             end(tenure.advance());
         }
+        parts.draft().discard();
         if (tenure != null) {
             tenure.appender().flush();
         } else if (claimant != null && claimDueMs() <= world.nowMs()) {
@@ -374,7 +382,7 @@ public final class SiteSteward {
                 : standing.message().toBuilder();
         SiteLimits.EarlyCut cut = parts.limits().earlyCutOf(copy.delivered());
         if (cut != null && copy.obstacleToFallback() == FallbackObstacle.NO_OBSTACLE) {
-            next.addRecords(FallbackPlanner.plan(copy.delivered(), cut.catalog(), cut.budget()));
+            next.addRecords(parts.draft().recordOf(cut));
             FallbackOverlay fallback = new FallbackOverlay(copy.table(), next.build());
             copy.fallBack(fallback);
             world.onCutSent(fallback.delivered());

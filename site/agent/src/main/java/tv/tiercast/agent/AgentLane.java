@@ -21,6 +21,7 @@ import tv.tiercast.agent.link.ForwarderLink;
 import tv.tiercast.agent.link.Pulse;
 import tv.tiercast.agent.link.SiteClock;
 import tv.tiercast.agent.site.AgentSite;
+import tv.tiercast.agent.site.CutRounds;
 import tv.tiercast.agent.site.CutsFirst;
 import tv.tiercast.agent.site.GuardedSite;
 import tv.tiercast.agent.site.LaneServices;
@@ -38,6 +39,7 @@ import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Allowance;
+import tv.tiercast.runtime.Crew;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteLogLines;
@@ -63,6 +65,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
     private final long id;
     private final Pulse pulse;
     private final CutsFirst cuts;
+    private final CutRounds rounds;
     private final Consumer<Topology> topologies;
     private final Queue<GuardedSite> woken = new ArrayDeque<>();
 
@@ -80,6 +83,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         this.loop = loop;
         clock = new SiteClock(platform, loop);
         cuts = new CutsFirst(loop);
+        rounds = new CutRounds(settings.sites().size() > 1 ? platform.crew() : Crew.NONE, sites::get);
         settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, catalogs)));
         forwarder = new ForwarderLink(clock, this);
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
@@ -198,6 +202,9 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     @Override
     public void onForwarderEvent(ForwarderEvent event) {
+        if (event.hasInstalled()) {
+            rounds.run();
+        }
         GuardedSite guarded = sites.get(event.getSite());
         if (guarded != null) {
             guarded.onForwarderEvent(event);
@@ -211,7 +218,8 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     private void start(Loop counting, LaneSettings settings, AgentSettings agent) {
         Address advertised = settings.advertise() != null ? settings.advertise() : door.address();
-        ViewerLane viewers = new ViewerLane(ladders, door, platform.network().bursts(), clock::sleptUntilMs);
+        ViewerLane viewers =
+                new ViewerLane(ladders, door, cuts.holdingFor(platform.network().bursts()), clock::sleptUntilMs);
         Allowance takeovers = new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0);
         SiteLogLines log = new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop);
         PlanningTurns turns =
@@ -233,6 +241,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
                     log,
                     this::wake,
                     cuts,
+                    rounds,
                     turns);
             group.members.stream().forEach(site -> {
                 group.guarded.add(new GuardedSite(site, sites.size() / count, services));
@@ -258,6 +267,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     /** A cut goes by no report, and does not wait for those that a stall has left unread. */
     private void advance(GuardedSite site) {
+        rounds.run();
         if (!cuts.holdsLane()) {
             door.catchUp();
         }
