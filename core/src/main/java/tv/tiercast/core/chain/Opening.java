@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import tv.tiercast.core.ledger.Budgets;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -82,14 +83,20 @@ final class Opening {
                 .build());
         // Lowering some members of a group can add to the load, so no record may follow that but the fit.
         Ledger start = source.lowerings().isEmpty() ? owned : owned.amendedBy(source.lowerings());
-        Work work = Work.opening(budgetFor.apply(start), standbysCut);
+        Budget budget = budgetFor.apply(start);
+        Work work = Work.opening(budget, standbysCut);
         UnaryOperator<Ledger> fitting = ledger -> {
             SiteRecord.Builder record = new SitePlanner().plan(ledger, catalog, new Measurements(), work, siteNowMs);
             ledger.apply(requireNonNull(record).setWallMs(wallMs).build());
             return ledger;
         };
         Ledger opened = start;
-        if (!fitsAsItIs(start, catalog, work.budget())) {
+        if (fitsAsItIs(start, catalog, budget)) {
+            opened.apply(Steps.skipping(opened.site(), opened.version() + 1).toBuilder()
+                    .setBudget(budget)
+                    .setWallMs(wallMs)
+                    .build());
+        } else {
             opened = source.rollsForward() ? fitDoubtedLast(start, fitting) : fitting.apply(start);
         }
         Invariants.require(opened.size() == newest.size(), "an opening keeps every viewer");
@@ -100,13 +107,13 @@ final class Opening {
                 .build();
     }
 
-    /** A table that its last owner has planned under these very terms needs no plan, which would look at every viewer. */
-    private boolean fitsAsItIs(Ledger table, Lineup catalog, @Nullable Budget budget) {
+    /** A table that its last owner has planned for this very uplink and lineup needs no plan, which would look at every viewer. */
+    private boolean fitsAsItIs(Ledger table, Lineup catalog, Budget budget) {
         return !source.rollsForward()
                 && newest.version() == tableVersion
                 && table.parked() == 0
-                && table.budget().equals(budget)
-                && catalog.under(table.budget()).isThatOf(table);
+                && table.budgetKbps() == Budgets.effectiveKbps(budget)
+                && catalog.under(budget).isThatOf(table);
     }
 
     /**

@@ -257,7 +257,8 @@ public final class SitePlanner {
         if (!idle && !now.work.requests().isEmpty() && now.links.lines().areMakingRoom()) {
             rationing.raiseClaimants();
         }
-        return rationing.finish(idle ? rationing.admit(now.work.requests(), now.work.frugal(), now.work.mostRiders()) : 0);
+        return rationing.finish(
+                idle ? rationing.admit(now.work.requests(), now.work.frugal(), now.work.mostRiders()) : 0);
     }
 
     /** A cut, an opening or a new lineup: everyone is placed anew, and requests wait. */
@@ -286,7 +287,9 @@ public final class SitePlanner {
             return null;
         }
         if (!holds.isReviewDue(draft.ledger) && shortcuts != Shortcuts.NONE) {
-            return draft.misusesLine() ? null : new Decision(draft, new MoveReasons(Priorities.COUNT, false), settled, 0);
+            return draft.misusesLine()
+                    ? null
+                    : new Decision(draft, new MoveReasons(Priorities.COUNT, false), settled, 0);
         }
         Rationing rationing = rationing(now, draft, holds);
         rationing.settle(false);

@@ -83,6 +83,8 @@ public record Work(
     }
 
     Work withFirstRequests(int count) {
-        return count == requests.size() ? this : new Work(requests.subList(0, count), budget, opening, frugal, mostRiders);
+        return count == requests.size()
+                ? this
+                : new Work(requests.subList(0, count), budget, opening, frugal, mostRiders);
     }
 }

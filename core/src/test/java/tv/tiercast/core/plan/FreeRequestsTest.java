@@ -66,7 +66,7 @@ class FreeRequestsTest {
 
         large.submit(joins);
 
-        assertThat(large.records.size() - before).isLessThan(200);
+        assertThat(large.records.size() - before).isLessThan(100);
     }
 
     private SiteRequest asking(long viewer, int channel, Priority priority) {

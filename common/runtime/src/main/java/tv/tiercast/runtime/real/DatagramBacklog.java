@@ -1,12 +1,12 @@
 package tv.tiercast.runtime.real;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.primitives.Longs;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tv.tiercast.runtime.Loop;
 

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.runtime.Loop;
-import tv.tiercast.testing.OpenBug;
 
 class DatagramBacklogTest {
     private static final long MS = 1_000_000;

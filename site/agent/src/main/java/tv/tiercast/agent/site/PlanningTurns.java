@@ -12,7 +12,7 @@ import tv.tiercast.runtime.Loop;
  */
 public final class PlanningTurns {
     private static final long SLICE_NANOS = 1_000_000;
-    private static final long LONGEST_SLICE_NANOS = 10_000_000;
+    private static final long LONGEST_SLICE_NANOS = 30_000_000;
     /** A slice is so many times as long as its sites have waited for it. */
     private static final int SHARE = 3;
 

@@ -106,7 +106,9 @@ final class SiteRecords {
 
     long lastSeqAllowed() {
         Chain chain = steward.chain();
-        return chain == null ? 0 : chain.end().throughSeq() + MOST_UNPLANNED + chain.end().size() / VIEWERS_PER_UNPLANNED;
+        return chain == null
+                ? 0
+                : chain.end().throughSeq() + MOST_UNPLANNED + chain.end().size() / VIEWERS_PER_UNPLANNED;
     }
 
     void take(ControllerLink from, ToSite message, long nowMs) {

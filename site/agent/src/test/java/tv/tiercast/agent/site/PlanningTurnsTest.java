@@ -22,14 +22,14 @@ class PlanningTurnsTest extends HandLoop {
     }
 
     @Test
-    void socketsThatTakeLongerLeaveThePlanningItsShareUpToTenMilliseconds() {
-        want(1, 50);
+    void socketsThatTakeLongerLeaveThePlanningItsShareUpToThirtyMilliseconds() {
+        want(1, 100);
         for (long socketsNanos : new long[] {1_000_000, 50_000_000, 0}) {
             nowNanos += socketsNanos;
             done.append('|');
             timers.remove().run();
         }
-        assertThat(done).hasToString("111|" + "1".repeat(8) + "|" + "1".repeat(25) + "|111");
+        assertThat(done).hasToString("111|" + "1".repeat(8) + "|" + "1".repeat(75) + "|111");
     }
 
     @Test
