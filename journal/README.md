@@ -162,6 +162,9 @@ Read these first. They shaped the product most.
 - [cuts-first](cuts-first.md): A lane plans nothing while a cut waits for the forwarder.
 - [an-agents-lane-under-load](an-agents-lane-under-load.md): Where an agent's CPU goes at full size, and three goals that were missed.
 - [a-crowd-renews](a-crowd-renews.md): Renewals share a record, and what else shortened a mass wake.
+- [riders-share-a-record](riders-share-a-record.md): Requests that open groups can serve share a record, and why a test of overload passes by chance.
+- [a-large-sites-takeover](a-large-sites-takeover.md): Why admissions stalled after a takeover at 50,000 viewers, and what a lane's time goes on.
+- [past-a-lanes-limit](past-a-lanes-limit.md): Who gets an overloaded lane's time, and where it still collapses.
 - [where-a-takeovers-time-goes](where-a-takeovers-time-goes.md): What each change to a takeover gains by itself.
 
 ## Viewers
@@ -245,7 +248,6 @@ Read these first. They shaped the product most.
 - [the-labs-table](the-labs-table.md): How a run measures its own limit, phases and machines.
 - [a-link-for-each-site](a-link-for-each-site.md): How the lab gives the controllers a real fleet's 6,000 links without a thread for each.
 - [judging-where-the-history-lies](judging-where-the-history-lies.md): Site hosts judge their own parts, and the costly rules look only at what a record can change.
-- [unlanded/lanes](unlanded/lanes.md): Three changes that make a lane cheaper, and the test that one of them fails.
 
 ## Bugs
 
