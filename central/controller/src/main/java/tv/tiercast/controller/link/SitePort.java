@@ -5,12 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.node.RefusedAgents;
 import tv.tiercast.controller.restore.LostSettings;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
@@ -26,7 +28,7 @@ public final class SitePort implements LinkHandler {
     private static final int FEW_LINKS = 512;
 
     private final Network network;
-    private final ProbePort probes;
+    private final ChannelPort channels;
     private final List<LinkLane> lanes = new ArrayList<>();
     private final AtomicInteger accepted = new AtomicInteger();
 
@@ -39,32 +41,25 @@ public final class SitePort implements LinkHandler {
             Map<Integer, ? extends HostedShard> shards,
             BooleanSupplier directoryChecked) {
         this.network = platform.network();
-        this.probes = new ProbePort(platform);
         CatalogDesk catalogs = new CatalogDesk(platform.newLoop("catalogs"), node);
         List<Loop> loops = IntStream.range(0, Math.min(MAX_LANES, platform.cores()))
                 .mapToObj(i -> platform.newLoop("sites-" + i))
                 .toList();
         SiteTraffic traffic = new SiteTraffic(loops.get(0).nowMs());
         LinkQuota quota = new LinkQuota();
+        Function<Loop, AgentFrames> reader =
+                loop -> new AgentFrames(loop, node, network.guard(), traffic, lostSettings, refused, catalogs, shards);
+        Loop datagrams = platform.newLoop("datagrams");
+        this.channels = new ChannelPort(platform, datagrams, reader.apply(datagrams), node);
         for (Loop loop : loops) {
             lanes.add(new LinkLane(
-                    loop,
-                    node,
-                    network.guard(),
-                    traffic,
-                    quota,
-                    probes,
-                    lostSettings,
-                    refused,
-                    catalogs,
-                    shards,
-                    directoryChecked));
+                    loop, node, network.guard(), reader.apply(loop), quota, channels, shards, directoryChecked));
         }
     }
 
     /** Call it once the node knows its fleet. */
     public void listen(Address address) {
-        probes.bind(address, lanes.get(0).loop());
+        channels.bind(address);
         network.listen(address, this::nextLoop, network.paced(this));
     }
 
@@ -82,7 +77,7 @@ public final class SitePort implements LinkHandler {
 
     /** Tells a shard's agents of a change in its presence. Any thread may call it. */
     public void announce(int shard) {
-        lanes.forEach(lane -> lane.announceSoon(LinkLane.bitOf(shard)));
+        lanes.forEach(lane -> lane.announceSoon(SiteProtocol.bitOf(shard)));
     }
 
     public int linkCount() {

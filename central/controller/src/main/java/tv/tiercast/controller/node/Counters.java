@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import tv.tiercast.controller.operator.FleetFigures;
-import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.protocol.site.FallbackObstacle;
 
 /** One controller's counts. Any thread may use them. */
@@ -39,13 +39,13 @@ public final class Counters {
         Objects.requireNonNull(counts.get(counter)).add(amount);
     }
 
-    public void countApplied(SiteRecord record) {
+    public void countApplied(StoredStep record) {
         count(Counter.RECORDS_APPLIED);
-        add(Counter.CHANGES_APPLIED, record.getChangesCount());
-        if (record.getRefusalsCount() > 0) {
-            add(Counter.REFUSALS_APPLIED, record.getRefusalsCount());
+        add(Counter.CHANGES_APPLIED, record.moves());
+        if (record.refusals() > 0) {
+            add(Counter.REFUSALS_APPLIED, record.refusals());
         }
-        if (record.getEarly()) {
+        if (record.isEarly()) {
             count(Counter.FALLBACKS_TAKEN_IN);
         }
     }

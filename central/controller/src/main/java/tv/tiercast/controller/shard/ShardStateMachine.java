@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.format.Formats;
 import tv.tiercast.controller.format.ImagePieces;
 import tv.tiercast.controller.link.AgentLink;
+import tv.tiercast.controller.link.AgentOutbox;
 import tv.tiercast.controller.link.HostedShard;
 import tv.tiercast.controller.link.ShardInbox;
 import tv.tiercast.controller.node.Counter;
@@ -59,6 +60,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     private final Watcher watcher;
     private final QueryDesk queries;
     private final ShardInbox inbox;
+    private final OwnerRollCall rollCall;
     private final Loop.Timer ticker;
     private final RecentLongest turnTimes = new RecentLongest();
     private volatile ShardPresence presence;
@@ -71,15 +73,21 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         this.replica = replica;
         this.node = node;
         this.watcher = watcher;
-        this.post = new ShardPost(replica, node, this::endTurn);
+        this.post = new ShardPost(replica, node, new AgentOutbox(this::presence), this::endTurn);
         this.sites = new ShardSites(replica.shard(), post);
         this.queries = new QueryDesk(replica.loop(), handler, sites, post, () -> leadership);
+        this.rollCall = new OwnerRollCall(replica.shard(), sites, post);
         this.inbox = new ShardInbox(replica.loop(), this::onAgentMessages, node.counters());
 
         this.presence = ShardPresence.newBuilder().setShard(replica.shard()).build();
         this.tickedMs = replica.loop().nowMs();
         // A tick visits every site. With unequal periods, those of shards that share a thread seldom fall together.
         this.ticker = replica.loop().every(TICK_MS - replica.shard() % 12, MILLISECONDS, this::tick);
+    }
+
+    @Override
+    public int number() {
+        return replica.shard();
     }
 
     @Override
@@ -115,6 +123,21 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     }
 
     @Override
+    public void repeatRevision(AgentLink link, int id) {
+        post.after(0, () -> {
+            StoredSite site = removed ? null : sites.find(id);
+            if (site != null) {
+                site.repeatRevision(link);
+            }
+        });
+    }
+
+    @Override
+    public boolean lacksClients() {
+        return rollCall.lacksLinks();
+    }
+
+    @Override
     public void apply(long index, ByteString bytes) {
         post.beginTurn();
         ShardLeader proposer = leadership != null && isCurrent(leadership) ? leadership : null;
@@ -122,16 +145,17 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         for (SiteStep step : entry.getStepsList()) {
             sites.findOrCreate(step.getSite()).log().inherit(index, step);
         }
-        for (SiteWrite write : entry.getWritesList()) {
-            sites.findOrCreate(write.getSite()).apply(index, write, entry.getWallMs());
-        }
+        List<StoredSite> changed = new ArrayList<>();
         for (SiteWrite write : entry.getWritesList()) {
             StoredSite site = sites.findOrCreate(write.getSite());
-            site.afterEntry();
+            if (site.apply(index, write, entry)) {
+                changed.add(site);
+            }
             if (proposer != null) {
                 site.writes().onApplied(write);
             }
         }
+        changed.forEach(StoredSite::afterEntry);
         if (proposer != null) {
             proposer.onApplied();
         }
@@ -175,17 +199,19 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
                 .setTerm(replica.term())
                 .setServed(replica.served());
         presence = (replica.leader() == Replica.NOBODY ? next : next.setLeader(replica.leader())).build();
-        watcher.onPresenceChanged(replica.shard());
         if (leadership != null && !isCurrent(leadership)) {
             stopLeading();
         }
 
         if (leadership == null && replica.ready()) {
-            sites.known().forEach(site -> site.writes().clear());
             leadership = new ShardLeader(replica, node, post, inbox);
             post.setLeading(true);
             node.counters().count(Counter.LEADERSHIPS_GAINED);
             tick();
+        }
+        // Agents ask for all else. Thousands would repeat their work for each word of an election.
+        if (leadership != null) {
+            watcher.onPresenceChanged(replica.shard());
         }
     }
 
@@ -204,6 +230,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             case DECLARE -> onDeclare(from, message.getDeclare());
             case QUERY -> onQuery(from, message.getQuery());
             case PASSED_ON -> onSiteMessage(new MessageOrigin(null, from), message.getPassedOn());
+            case HEARD_OWNERS -> rollCall.onHeard(message.getHeardOwners());
             case PASS_BACK -> {
                 StoredSite site = sites.find(message.getPassBack().getSite());
                 if (site != null) {
@@ -247,7 +274,11 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         StoredSite site = sites.find(message.getSite());
         if (site != null) {
             site.onMessage(origin, message);
-            consider(site);
+            if (leadership != null && message.getAppend().getStepsCount() > 0) {
+                leadership.lineUp(site); // steps make no revision due
+            } else {
+                consider(site);
+            }
         }
         return site != null;
     }
@@ -290,6 +321,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             }
             consider(site);
         }
+        rollCall.tick();
         gauges = ShardGauges.of(leadership != null, sites.all());
         node.chronicler().onTick(sites, node.clock().likeliestMs(), post.hasQuorum(), leadership != null);
         endTurn();
@@ -327,6 +359,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             leadership.end();
             leadership = null;
             post.setLeading(false);
+            sites.known().forEach(site -> site.writes().clear());
         }
     }
 }

@@ -10,6 +10,7 @@ import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.site.FromSite;
@@ -17,7 +18,9 @@ import tv.tiercast.protocol.site.ToSite;
 
 /** The agents that speak to this replica for one site, and what each has been sent. */
 final class AgentFeeds {
-    static final long RELAY_MS = 2000;
+    /** An idle owner's summaries renew it. */
+    static final long RELAY_MS = 3 * SiteProtocol.IDLE_SUMMARY_MS / 2;
+
     private static final int MAX_LINKS = 16;
 
     /** A grant with a ledger is repeated no faster than a link of 8 Mbit/s carries it. */
@@ -111,10 +114,21 @@ final class AgentFeeds {
         push(agent);
     }
 
+    /** A snapshot has replaced the site. Its standby would not speak again for long. */
+    void inherit(AgentFeeds former) {
+        agents.addAll(former.agents);
+    }
+
     void push() {
         for (int i = 0; i < agents.size(); i++) {
             push(agents.get(i));
         }
+    }
+
+    void repeatRevision(AgentLink link) {
+        Agent agent = agentOn(link);
+        agent.sentRevision = -1;
+        push(agent);
     }
 
     void send(SiteGrant grant) {
@@ -148,7 +162,7 @@ final class AgentFeeds {
     void send(SiteReceipt receipt) {
         for (Agent agent : agents) {
             if (agent.clockId == receipt.getAsker() && looksToUs(agent)) {
-                host.outbox().add(agent.link, toSite().setReceipt(receipt));
+                host.outbox().post(agent.link, toSite().setReceipt(receipt));
             }
         }
     }
@@ -156,7 +170,9 @@ final class AgentFeeds {
     /** For what the log does not hold, so that a relay would not send it by itself. */
     void reply(MessageOrigin origin, ToSite.Builder message) {
         message.setSite(log.site());
-        if (origin.link() != null) {
+        if (origin.link() != null && message.hasReceipt()) {
+            host.outbox().post(origin.link(), message);
+        } else if (origin.link() != null) {
             host.outbox().add(origin.link(), message);
         } else {
             host.tell(origin.passedOnBy(), PeerMessage.newBuilder().setPassBack(message));
@@ -174,8 +190,11 @@ final class AgentFeeds {
 
     private void push(Agent agent) {
         ClusterView fleet = host.node().fleet();
+        if (lacksDeclared(agent, fleet)) {
+            // By itself, so that it fits a datagram.
+            host.outbox().post(agent.link, addDeclared(agent, toSite()));
+        }
         if (lacksGranted(agent)
-                || lacksDeclared(agent, fleet)
                 || lacksEntry(agent, fleet)
                 || lacksKeys(agent, fleet)
                 || lacksPorts(agent)
@@ -191,8 +210,7 @@ final class AgentFeeds {
                     news.setGranted(log.keeper().granted()).getGranted().getEpoch();
         }
         if (lacksDeclared(agent, fleet)) {
-            agent.sentRevision = log.declared().revision();
-            news.setDeclared(log.declared().message());
+            addDeclared(agent, news);
         }
         if (lacksEntry(agent, fleet)) {
             agent.sentEntry = fleet.lineup().version();
@@ -216,6 +234,12 @@ final class AgentFeeds {
             news.setWantPorts(true);
         }
         return news;
+    }
+
+    private ToSite.Builder addDeclared(Agent agent, ToSite.Builder news) {
+        agent.sentRevision = log.declared().revision();
+        agent.link.awaitConfirmation(log.site(), agent.sentRevision);
+        return news.setDeclared(log.declared().message());
     }
 
     private boolean lacksPorts(Agent agent) {

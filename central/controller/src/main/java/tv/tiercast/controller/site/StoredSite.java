@@ -1,6 +1,5 @@
 package tv.tiercast.controller.site;
 
-import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.operator.LastOpener;
 import tv.tiercast.controller.operator.LoadSample;
+import tv.tiercast.controller.operator.SavedStories;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.StandingFallback;
@@ -18,28 +18,29 @@ import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.query.Queries;
 import tv.tiercast.controller.story.LoadSeries;
 import tv.tiercast.controller.story.SiteReports;
-import tv.tiercast.controller.story.ViewerHistory;
 import tv.tiercast.controller.wire.Declare;
+import tv.tiercast.controller.wire.HeardOwners;
 import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.controller.wire.ShardEntry;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.SiteFacts;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Owner;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ports.PortsWrite;
 import tv.tiercast.protocol.ports.SitePorts;
 import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.LinkStates;
 import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.NodeVitals;
@@ -100,31 +101,34 @@ public final class StoredSite implements SiteView {
         news.tick(() -> Queries.state(shard, this));
     }
 
-    /** Whether a follower may have to send its receipt, or would misjudge a cut without it. */
-    public boolean mattersToFollowers(SiteAppend append) {
-        int changes = 0;
-        for (int i = 0; i < append.getStepsCount(); i++) {
-            changes += append.getSteps(i).getRecord().getChangesCount();
-        }
-        return owner.isRelayed() || changes > facts().viewers() / 4;
+    /** Whether a follower may have to send the receipt for its next write, or would misjudge a cut without it. */
+    public boolean mattersToFollowers() {
+        return owner.isRelayed() || writes.movesMany();
     }
 
-    /** It throws nothing, whatever the site has put in the write. */
-    public void apply(long index, SiteWrite write, long wallMs) {
+    /**
+     * It throws nothing, whatever the site has put in the write. Returns false if that has only added plain records, so that
+     * nobody but their owner has anything to hear.
+     */
+    public boolean apply(long index, SiteWrite write, ShardEntry entry) {
         if (!log.enter(index)) {
-            return;
+            return true;
         }
+        long wallMs = entry.getWallMs();
         switch (write.getCallCase()) {
-            case APPEND -> applyAppend(write.getAppend(), wallMs);
+            case APPEND -> {
+                return applyAppend(write.getAppend(), entry.getFormat(), wallMs);
+            }
             case CLAIM -> applyClaim(write, wallMs);
             case NEWS ->
                 log.news.apply(id(), write.getNews(), wallMs, host.node().chronicler());
             case PORTS -> log.store(write.getPorts());
             default -> log.revise(write, wallMs);
         }
+        return true;
     }
 
-    /** Follows each entry that has a write for this site. */
+    /** Follows an entry for which {@link #apply} has returned true. */
     public void afterEntry() {
         agents.push();
         revisions.settle();
@@ -154,6 +158,8 @@ public final class StoredSite implements SiteView {
             reports.onMessage(message, host.node().clock().likeliestMs());
             forLeader |= message.hasLinkStates() && !survey.onAnswer(message);
             revisions.settle();
+        } else if (message.hasHello() && origin.link() != null) {
+            owner.onStranger(origin.link());
         }
         forLeader |= message.hasClaim() && intake.onClaim(origin, message, owner);
         forLeader |= message.hasAppend() && intake.onAppend(origin, message.getAppend());
@@ -181,11 +187,9 @@ public final class StoredSite implements SiteView {
 
     /** Called several times a second, and when this replica starts to lead. */
     public void tick() {
-        if (!host.isLeading()) {
-            writes.clear();
-        }
         afterEntry();
         survey.tick();
+        onFolded(log.folds().tick(host.node().folder(), host.nowMs(), wallMs()));
         if (agents.isGrantOnItsWay()) {
             owner.onSignOfLife();
         }
@@ -193,6 +197,11 @@ public final class StoredSite implements SiteView {
             sample();
             log.audit.forgetCopied(host.node().fleet().settings().getAuditCopiedWallMs());
         }
+    }
+
+    /** Takes over the agents of the site that this one replaces. */
+    public void inherit(StoredSite former) {
+        agents.inherit(former.agents);
     }
 
     /** Sends its agents what they lack. */
@@ -203,6 +212,31 @@ public final class StoredSite implements SiteView {
     /** Whether viewers wait for the leader to commit an operator's cut. A link's waits for no leader. */
     public boolean awaitsCut() {
         return revisions.holdsCut();
+    }
+
+    /** Adds its owner, if this replica has lately heard that itself. */
+    public void listIfHeard(HeardOwners.Builder heard, long withinMs) {
+        long agoMs = owner.directSilenceMs();
+        if (agoMs <= withinMs) {
+            heard.addSite(id()).addEpoch(owner().getEpoch()).addAgoMs((int) agoMs);
+        }
+    }
+
+    /** Takes another replica's word of that. */
+    public void onOwnerHeard(long epoch, long agoMs) {
+        if (epoch == owner().getEpoch() && !log.awaitsClaim(host.node().fleet())) {
+            owner.onHeardAgo(agoMs);
+        }
+    }
+
+    /** Whether its owner is alive, and has no link to this replica. */
+    public boolean isLinkedElsewhere() {
+        return owner.isConnected() && !owner.isLinked();
+    }
+
+    /** Sends the revision again, since that agent has not confirmed it. */
+    public void repeatRevision(AgentLink link) {
+        agents.repeatRevision(link);
     }
 
     public boolean isConnected() {
@@ -224,13 +258,23 @@ public final class StoredSite implements SiteView {
     }
 
     @Override
-    public Ledger ledger() {
-        return log.base();
+    public StoredChain stored() {
+        return log.keeper().stored();
     }
 
     @Override
-    public Ledger unconfirmedLedger() {
-        return log.end();
+    public boolean mayKnow(long viewer) {
+        return log.folds().mayKnow(viewer);
+    }
+
+    @Override
+    public long flawFoundWallMs() {
+        return log.folds().flawFoundWallMs();
+    }
+
+    @Override
+    public int dark() {
+        return isConnected() ? reports.dark() : 0;
     }
 
     @Override
@@ -266,8 +310,13 @@ public final class StoredSite implements SiteView {
     }
 
     @Override
-    public Measurements measurements() {
-        return survey.measurements();
+    public LinkStates links() {
+        return survey.links();
+    }
+
+    @Override
+    public boolean hasFreshLinks() {
+        return survey.isFresh(facts().owner().getClockId(), siteNowMs());
     }
 
     @Override
@@ -342,13 +391,14 @@ public final class StoredSite implements SiteView {
                 summary.getSentKbps());
     }
 
-    /** Events above the ledger's version are those of the tail. */
     @Override
-    public List<ViewerEvent> story(long viewer) {
-        List<ViewerEvent> story = log.history.story(viewer);
-        story.addAll(ViewerHistory.storyIn(
-                Lists.transform(log.keeper().chain().tail(), ChainStep::getRecord), viewer, ledger()));
-        return reports.story(viewer, story);
+    public SavedStories storiesAbout(long viewer) {
+        return log.folds().stories().about(viewer);
+    }
+
+    @Override
+    public List<ViewerEvent> localRefusals(long viewer) {
+        return reports.refusalsOf(viewer);
     }
 
     @Override
@@ -402,13 +452,14 @@ public final class StoredSite implements SiteView {
         agents.send(grant);
     }
 
-    private void applyAppend(SiteAppend append, long wallMs) {
+    private boolean applyAppend(SiteAppend append, int format, long wallMs) {
+        boolean confirms = !log.keeper().isInForce(append.getSavedRevision());
         long budgetVersion = log.budgetVersion();
         boolean afterLoss = log.followsLoss();
         SiteReceipt receipt;
         try {
-            receipt =
-                    log.append(append, wallMs, (step, inRows, before) -> onDelivered(step, inRows, afterLoss, wallMs));
+            receipt = log.append(
+                    append, format, wallMs, (step, lateMs, before) -> onDelivered(step, lateMs, afterLoss, wallMs));
         } catch (RuntimeException e) {
             // Stopping would stop every replica, and again at each start. The owner opens its site again.
             LOG.error("An append of site {} has failed, as it does on every replica", id(), e);
@@ -423,11 +474,16 @@ public final class StoredSite implements SiteView {
         if (receipt.getBroken() == BrokenRule.UNFIT_STEP || receipt.getBroken() == BrokenRule.TOO_FAR_AHEAD) {
             intake.onUnfit(receipt.getDetail());
         }
-        if (receipt.getMiscounted()) {
-            intake.onMiscounted();
-        }
         if (log.budgetVersion() != budgetVersion) {
             sample();
+        }
+        onFolded(log.folds().keepWithinBound(wallMs));
+        return confirms || log.budgetVersion() != budgetVersion;
+    }
+
+    private void onFolded(@Nullable String flaw) {
+        if (flaw != null) {
+            intake.onUnfit(flaw);
         }
     }
 
@@ -442,13 +498,14 @@ public final class StoredSite implements SiteView {
         }
     }
 
-    private void onDelivered(ChainStep step, SiteRecord inRows, boolean afterLoss, long wallMs) {
-        if (step.hasOpening()) {
+    private void onDelivered(StoredStep step, long lateWallMs, boolean afterLoss, long wallMs) {
+        if (step.isOpening()) {
+            ChainStep opening = step.opening();
             host.node().counters().count(Counter.SITES_OPENED);
-            host.node().chronicler().onOpening(step.getOpening(), step.getEndedCut(), afterLoss, wallMs);
+            host.node().chronicler().onOpening(opening.getOpening(), opening.getEndedCut(), afterLoss, wallMs);
         } else {
-            host.node().counters().countApplied(inRows);
-            host.node().chronicler().onRecord(inRows, wallMs);
+            host.node().counters().countApplied(step);
+            host.node().chronicler().onRecord(step, lateWallMs, wallMs);
         }
     }
 }

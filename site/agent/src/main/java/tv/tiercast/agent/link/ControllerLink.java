@@ -10,7 +10,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.SiteProtocol;
@@ -19,34 +21,48 @@ import tv.tiercast.protocol.site.CatalogNotice;
 import tv.tiercast.protocol.site.CatalogRequest;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.Presence;
+import tv.tiercast.protocol.site.Question;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.ShardPresence;
+import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Link.Precedence;
 import tv.tiercast.runtime.Release;
+import tv.tiercast.runtime.SealedChannel;
 
 /** A lane's link to one controller, and what that controller last said on it. */
 public final class ControllerLink extends BatchedLink<FromSite> {
     static final int UNKNOWN = -1;
     private static final long CONGESTED_BYTES = 4 << 20;
 
-    /** A controller speaks every 100 ms, and TCP repeats a lost segment after 200 ms or more. */
-    private static final long STALL_MS = SiteProtocol.UNHEARD_MS;
+    /** TCP repeats a lost segment after 200 ms or more. */
+    private static final long STALL_MS = 250;
 
-    /** Longer than a heartbeat, its echo and a usual round trip take together. */
-    private static final long BEHIND_MS = 500;
+    /** TCP has then backed off so far that a new link is quicker, once the path is mended. */
+    private static final long UNANSWERED_MS = 3_000;
+
+    /** A controller takes a link for stalled after 1 s. */
+    private static final long LONGEST_LAGGING_GAP_MS = 800;
 
     /** A frame is read only when it is whole, so its first messages should not wait for many more. */
     private static final int FULL_FRAME_BYTES = 16 << 10;
+
+    /** It leaves room for what a frame has beside its messages. */
+    private static final int FULL_POST_BYTES = SealedChannel.MAX_FRAME_BYTES - 48;
+
+    private static final int MESSAGE_HEADER_BYTES = 3;
+    private static final long ASK_FOR_KEYS_EVERY_MS = 1_000;
 
     /** The longest that the last pieces of a frame are taken to be on their way. */
     private static final long LAST_PIECES_MS = 1_000;
 
     final Address address;
     final ControllerEchoes echoes;
+    final DatagramPath path;
     private final Controllers controllers;
     private final Int2ObjectMap<ShardPresence> shards = new Int2ObjectOpenHashMap<>();
     int id = UNKNOWN;
@@ -62,22 +78,37 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     /** The last catalog that it has named and that has come. */
     Controllers.@Nullable Fetched catalog;
 
-    long stallEndedMs;
     long openedMs;
-    private long presenceMs;
+    private long closedMs;
+    private long checkInAtMs;
+    private long linkAskAtMs;
+    private long lagsSinceMs = ControllerEchoes.NEVER;
+    private LinkProgress progress = new LinkProgress();
+
+    /** Of the connections before this one. */
+    private long formerProvedMs;
+
     private long connections;
 
+    /** By site: the revisions that it has sent since the last question. */
+    private final Map<Integer, Long> revisions = new TreeMap<>();
+
     private final List<FromSite> summaries = new ArrayList<>();
+    private final List<FromSite> posts = new ArrayList<>();
+    private int postBytes;
+    private long keysId;
+    private long keysDueMs;
     private int batchBytes;
     private long batchBeganMs;
 
     /** When each of the frames was begun that are in this connection's backlog, or have only just left it. */
     private Queue<Long> backlog = new ArrayDeque<>(0);
 
-    ControllerLink(Address address, SiteClock clock, Controllers controllers) {
+    ControllerLink(Address address, SiteClock clock, DatagramPath path, Controllers controllers) {
         super(Identity.Role.CONTROLLER, clock);
         this.address = address;
         this.echoes = new ControllerEchoes(clock);
+        this.path = path;
         this.controllers = controllers;
         shards.defaultReturnValue(ShardPresence.getDefaultInstance());
     }
@@ -93,12 +124,82 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return link != null && link.carrier().queuedBytes() < CONGESTED_BYTES;
     }
 
-    /** A summary shows that its site's owner is alive, so it waits behind no backlog. No decision waits for link states. */
+    public boolean isLinked() {
+        return link() != null;
+    }
+
+    /** Whether anything can be posted. That needs no link. */
+    public boolean isReachable() {
+        return link() != null || path.hasKeys();
+    }
+
+    public static boolean fitsADatagram(FromSite message) {
+        return message.getSerializedSize() <= FULL_POST_BYTES;
+    }
+
+    /** Queues a message that fits a datagram until {@link #flushPosts}. It must get an answer, and may be lost, repeated or overtaken. */
+    public void post(FromSite message) {
+        if (postBytes + message.getSerializedSize() > FULL_POST_BYTES) {
+            flushPosts();
+        }
+        postBytes += MESSAGE_HEADER_BYTES + message.getSerializedSize();
+        posts.add(message);
+    }
+
+    void flushPosts() {
+        if (!posts.isEmpty()) {
+            post(AgentFrame.newBuilder().addAllMessages(posts).setProtocol(SiteProtocol.VERSION), false);
+            posts.clear();
+            postBytes = 0;
+        }
+    }
+
+    /** Sends a small frame now, in a datagram unless it is for the link. While datagrams go unanswered, it takes the link too. */
+    private void post(AgentFrame.Builder frame, boolean onLink) {
+        Link link = link();
+        long nowMs = clock.nowMs();
+        if (link != null && !path.hasKeys() && nowMs >= keysDueMs) {
+            keysDueMs = nowMs + ASK_FOR_KEYS_EVERY_MS;
+            frame.setWantsDatagramKeys(true);
+        }
+        boolean inDoubt = path.isInDoubt();
+        byte[] bytes = frame.setNowMs(nowMs)
+                .setHearsNoDatagrams(inDoubt)
+                .setLosesDatagrams(path.isLossy())
+                .build()
+                .toByteArray();
+        if (!onLink) {
+            path.send(bytes);
+        }
+        if (link != null && (inDoubt || onLink)) {
+            link.send(bytes, frame.hasQuestion() ? Precedence.AHEAD : Precedence.IN_TURN);
+            if (frame.hasQuestion()) {
+                progress.onAsked(nowMs);
+                checkInAtMs = nowMs + clock.jitter(SiteProtocol.IDLE_LINK_MS, 0.125);
+            }
+        }
+    }
+
+    void onDatagram(byte[] data, int length) {
+        byte[] frame = path.open(data, length);
+        try {
+            if (frame != null) {
+                take(ControllerFrame.parseFrom(frame), true);
+            }
+        } catch (InvalidProtocolBufferException e) {
+            path.forget(); // it is then asked on the link, which is closed if it does the same there
+        }
+    }
+
+    /** A summary tells which site's owner this is, so it waits behind no backlog. No decision waits for link states. */
     @Override
     public void send(FromSite message) {
         Link link = link();
         if (link == null) {
             return;
+        }
+        if (message.hasAppend() || message.hasClaim()) {
+            progress.onSent(clock.nowMs());
         }
         if (message.hasSummary() && link.hasBacklog()) {
             if (summaries.isEmpty()) {
@@ -122,18 +223,68 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     public boolean isStillCarrying(long sentMs) {
         return link() != null
                 && sentMs >= openedMs
-                && (echoes.overtook() || (!backlog.isEmpty() && backlog.element() <= sentMs))
-                && echoes.lagMs() <= Math.min(SiteProtocol.CUT_OFF_MS, STALL_MS + 2 * Math.max(0, heardMs() - sentMs));
+                && (progress.isOvertaken() || (!backlog.isEmpty() && backlog.element() <= sentMs))
+                && progress.lagMs(clock.nowMs())
+                        <= Math.min(SiteProtocol.CUT_OFF_MS, STALL_MS + 2 * Math.max(0, heardMs() - sentMs));
     }
 
     /** Whether the controller is behind with this link, and has yet to read what it carried at this time. */
     public boolean stillHolds(long sentMs) {
-        return sentMs >= openedMs && !echoes.hasRead(sentMs) && echoes.lagMs() > BEHIND_MS;
+        return isLinked()
+                && sentMs >= openedMs
+                && !progress.hasRead(sentMs)
+                && progress.lagMs(clock.nowMs()) > STALL_MS;
     }
 
-    /** What the link brings now was sent no earlier than this. A probe's echo cannot show that, since it overtakes frames. */
+    /** The frame that is being read was sent no earlier than this. */
     public long framesSinceMs() {
         return echoes.framesSinceMs();
+    }
+
+    /** Asks on a link often when it begins to lag, and seldom while it is idle. */
+    void keepLinkAlive(boolean owesCatalog, long nowMs) {
+        Link link = link();
+        if (link == null) {
+            return;
+        }
+        long patienceMs = SiteProtocol.ASK_MS + echoes.roundTrips().newestMs();
+        boolean lags = owesCatalog || progress.isInDoubt(patienceMs, nowMs);
+        lagsSinceMs = lags ? Math.min(lagsSinceMs, nowMs) : ControllerEchoes.NEVER;
+        if (nowMs - Math.max(progress.unansweredSinceMs(), clock.runningSinceMs(nowMs)) > UNANSWERED_MS) {
+            link.abort();
+        } else if (nowMs >= checkInAtMs || (lags && nowMs >= linkAskAtMs)) {
+            long gapMs = Math.min(LONGEST_LAGGING_GAP_MS, Math.max(SiteProtocol.ASK_MS, (nowMs - lagsSinceMs) / 4));
+            linkAskAtMs = nowMs + clock.jitter(gapMs, 0.125);
+            ask(true, nowMs);
+        } else if (nowMs - echoes.unansweredSinceMs() > patienceMs) {
+            askUnlessWithin(SiteProtocol.ASK_MS, nowMs); // so that its return is noticed
+        }
+    }
+
+    void askUnlessWithin(long gapMs, long nowMs) {
+        if (echoes.mayAsk(gapMs, nowMs)) {
+            ask(false, nowMs);
+        }
+    }
+
+    void ask(boolean onLink, long nowMs) {
+        if (isReachable()) {
+            revisions.forEach((site, revision) -> post(
+                    FromSite.newBuilder().setSite(site).setHadRevision(revision).build()));
+            revisions.clear();
+            flushPosts();
+            post(AgentFrame.newBuilder().setQuestion(Question.newBuilder().setShards(controllers.shardBits())), onLink);
+            if (!onLink) {
+                echoes.onAsked(nowMs);
+            }
+        }
+    }
+
+    /** The controller is needed no more. */
+    void end() {
+        controllers.port.forget(keysId, this);
+        path.forget();
+        close();
     }
 
     void handBack(SealedCatalog kept) {
@@ -152,8 +303,18 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     void refuseAnotherCluster() {
         requireNonNull(link())
                 .send(AgentFrame.newBuilder().setOfAnotherCluster(true).build().toByteArray());
-        echoes.forgetKey();
+        path.forget();
         refuse(KeptSettings.OF_ANOTHER_CLUSTER);
+    }
+
+    /** A controller that is killed closes its link, and then says nothing. */
+    boolean isInReach() {
+        return id != UNKNOWN && (isLinked() || (path.hasKeys() && echoes.heardMs() > closedMs));
+    }
+
+    /** See {@link LinkProgress#provedMs}. */
+    long linkProvedMs() {
+        return Math.max(formerProvedMs, progress.provedMs());
     }
 
     ShardPresence presence(int shard) {
@@ -180,11 +341,11 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     }
 
     @Override
-    boolean write(Link link, List<FromSite> messages) {
-        link.send(frameOf(messages), messages.isEmpty() ? Precedence.AHEAD : Precedence.IN_TURN);
+    void write(Link link, List<FromSite> messages) {
+        link.send(frameOf(messages));
         batchBytes = 0;
-        if (messages.isEmpty() || !link.hasBacklog()) {
-            return true;
+        if (!link.hasBacklog()) {
+            return;
         }
         Queue<Long> frames = backlog;
         long queuedMs = link.loop().nowMs();
@@ -195,7 +356,6 @@ public final class ControllerLink extends BatchedLink<FromSite> {
                         Math.min(LAST_PIECES_MS, link.loop().nowMs() - queuedMs),
                         MILLISECONDS,
                         () -> frames.remove(beganMs)));
-        return false;
     }
 
     private byte[] frameOf(List<FromSite> messages) {
@@ -215,6 +375,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     @Override
     void read(byte[] bytes) throws InvalidProtocolBufferException {
         ControllerFrame frame = ControllerFrame.parseFrom(bytes);
+        progress.onFrame();
+        path.onLinkSpoke();
         // A presence comes before any record on a link, and only releases that are too old leave the time out.
         if (frame.hasPresence() && frame.getPresence().getWallMs() == 0) {
             refuse(Release.TOO_OLD);
@@ -226,33 +388,76 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             return;
         }
         onRevocations(frame.getRevocationsList());
-        if (frame.hasProbeKey()) {
-            echoes.onKey(frame.getProbeKey(), requireNonNull(link()).dialled());
+        if (frame.hasDatagramKeys()) {
+            Link link = requireNonNull(link());
+            echoes.onNewKeys();
+            controllers.port.forget(keysId, this);
+            keysId = frame.getDatagramKeys().getId();
+            controllers.port.onKeys(keysId, this);
+            path.onKeys(frame.getDatagramKeys(), requireNonNull(link.dialled()), link.peer());
         }
-        if (frame.hasEcho()) {
-            echoes.onEcho(frame.getEcho());
+        take(frame, false);
+    }
+
+    private void take(ControllerFrame frame, boolean byDatagram) {
+        long nowMs = clock.nowMs();
+        echoes.onHeard(nowMs);
+        boolean newest = !frame.hasEcho() || echoes.onEcho(frame.getEcho());
+        if (frame.hasEcho() && isLinked() && (!byDatagram || (newest && !path.isOfFormerLink()))) {
+            progress.onEcho(frame.getEcho(), byDatagram, frame.hasPresence(), framesSinceMs(), nowMs);
         }
-        if (frame.hasPresence()) {
-            stallEndedMs = presenceMs != 0 && heardMs() - presenceMs > STALL_MS ? heardMs() : stallEndedMs;
-            presenceMs = heardMs();
-            id = frame.getPresence().getController();
-            shards.clear();
-            frame.getPresence().getShardsList().forEach(shard -> shards.put(shard.getShard(), shard));
-            // A controller that serves nothing may be alone with a wrong clock.
-            if (shards.values().stream().anyMatch(ShardPresence::getServed)) {
-                clock.onWallTime(id, frame.getPresence().getWallMs());
+        if (newest && frame.hasPresence()) {
+            take(frame.getPresence());
+        } else if (newest && frame.getEcho().hasShard()) {
+            shards.put(frame.getEcho().getShard().getShard(), frame.getEcho().getShard());
+        }
+        // One that the controller could not date is left to be repeated, since no early cut may rest on it.
+        if (frame.getEcho().getHeldMs() <= ControllerEchoes.LONGEST_HOLD_MS) {
+            for (ToSite message : frame.getMessagesList()) {
+                if (message.getDeclared().getRevision() > 0) {
+                    revisions.merge(message.getSite(), message.getDeclared().getRevision(), Math::max);
+                }
             }
         }
-        controllers.onFrame(this, frame);
+        if (byDatagram) {
+            controllers.onPost(this, frame, newest);
+        } else {
+            controllers.onFrame(this, frame, newest);
+        }
+    }
+
+    private void take(Presence presence) {
+        id = presence.getController();
+        shards.clear();
+        boolean serves = false;
+        for (ShardPresence shard : presence.getShardsList()) {
+            shards.put(shard.getShard(), shard);
+            serves |= shard.getServed();
+        }
+        // A controller that serves nothing may be alone with a wrong clock.
+        if (serves) {
+            clock.onWallTime(id, presence.getWallMs());
+        }
     }
 
     @Override
     void onLink(boolean up) {
         connections++;
+        if (up) {
+            path.onNewLink();
+            keysDueMs = clock.nowMs() + ASK_FOR_KEYS_EVERY_MS;
+        }
         batchBytes = 0;
         backlog = new ArrayDeque<>(0);
         openedMs = up ? clock.nowMs() : openedMs;
-        presenceMs = 0;
+        closedMs = up ? closedMs : clock.nowMs();
+        checkInAtMs = 0;
+        formerProvedMs = linkProvedMs();
+        progress = new LinkProgress();
+        revisions.clear();
+        if (up) {
+            echoes.onNewLink();
+        }
         shards.clear();
         topologyVersion = UNKNOWN;
         topology = null;

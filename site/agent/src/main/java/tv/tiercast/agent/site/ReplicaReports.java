@@ -1,21 +1,29 @@
 package tv.tiercast.agent.site;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.ShardRoute;
+import tv.tiercast.agent.link.SummaryPace;
+import tv.tiercast.core.fit.Darkness;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.LocalRefusal;
 import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.SiteSummary;
+import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** What a site sends to every replica: its agent's hellos, and its owner's summaries. */
 final class ReplicaReports {
+    /** A replica drops a hello that comes before its shard, and a standby says nothing else to it. */
+    private static final long FIRST_PATIENCE_MS = 2_000;
+
     /** What one replica has had on its present connection. */
     private static final class Told {
         final long connection;
         long helloMs = Long.MIN_VALUE / 2;
         long helloRefusal;
+        long patienceMs;
         boolean owesAnswer;
         boolean inStep;
 
@@ -29,7 +37,7 @@ final class ReplicaReports {
 
     private final AgentSite site;
     private final Map<ControllerLink, Told> told = new LinkedHashMap<>(4);
-    private int summaries;
+    private final SummaryPace pace = new SummaryPace();
 
     ReplicaReports(AgentSite site) {
         this.site = site;
@@ -56,7 +64,10 @@ final class ReplicaReports {
         for (ControllerLink replica : site.shard().replicas()) {
             Told had = toldTo(replica);
             boolean hasNews = owesRefusals(had) && !site.shard().cutOff(nowMs);
-            if (nowMs - had.helloMs >= (hasNews ? REFUSALS_EVERY_MS : site.keysEveryMs()) && replica.hasRoom()) {
+            long everyMs = hasNews ? REFUSALS_EVERY_MS : site.keysEveryMs();
+            if (nowMs - had.helloMs >= (had.owesAnswer ? Math.min(everyMs, had.patienceMs) : everyMs)
+                    && replica.hasRoom()) {
+                had.patienceMs = had.owesAnswer ? Math.min(site.keysEveryMs(), 2 * had.patienceMs) : FIRST_PATIENCE_MS;
                 had.helloMs = nowMs;
                 had.owesAnswer = true;
                 replica.send(
@@ -93,7 +104,7 @@ final class ReplicaReports {
         told.values().forEach(had -> had.inStep = false);
     }
 
-    /** Adds what the site's viewers and nodes have to say, and sends it. A replica that has missed one gets all of that. */
+    /** Adds what the site's viewers and nodes have to say, and sends it if that is news. A replica that has missed one gets all of that. */
     void send(SiteSummary.Builder summary) {
         summary.setSentBytes(site.vitals.sentBytes())
                 .setSentKbps(summary.getForwarderDown() ? 0 : site.vitals.sentKbps())
@@ -102,13 +113,14 @@ final class ReplicaReports {
         if (!site.audience.localRefusals().isEmpty()) {
             summary.setRefusalSeries(site.incarnation);
         }
-        if (++summaries % SiteVitals.ONE_IN == 0) {
-            summary.addAllVitals(site.vitals.list());
+        if (pace.takeRoutine(site.lane.clock().nowMs())) {
+            addVitals(summary);
         }
         FromSite news = header().setSummary(summary).build();
+        SummaryPace.Readers readers = pace.take(news);
         for (ControllerLink replica : site.shard().replicas()) {
             Told had = toldTo(replica);
-            if (replica.hasRoom()) {
+            if (replica.hasRoom() && (readers.include(replica, site.shard().route()) || !had.inStep)) {
                 sendTo(replica, had.inStep ? news : whole(summary));
             }
             had.inStep = replica.hasRoom();
@@ -122,9 +134,13 @@ final class ReplicaReports {
         replica.send(relay ? message.toBuilder().setRelay(true).build() : message);
     }
 
+    private SiteSummary.Builder addVitals(SiteSummary.Builder summary) {
+        List<NodeVitals> vitals = site.vitals.list();
+        return summary.addAllVitals(vitals).setDark(new Darkness(vitals).count(site.delivered()));
+    }
+
     private FromSite whole(SiteSummary.Builder summary) {
-        summary.clearVitals()
-                .addAllVitals(site.vitals.list())
+        addVitals(summary.clearVitals())
                 .clearLocalRefusals()
                 .addAllLocalRefusals(site.audience.localRefusals().all());
         return header().setSummary(summary).build();
