@@ -1,5 +1,7 @@
 package tv.tiercast.runtime;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
@@ -36,6 +38,24 @@ class BatchReaderTest {
         tasks.remove().run();
         assertThat(batches).isEqualTo(32);
         assertThat(tasks).hasSize(1);
+    }
+
+    @Test
+    void aLoopThatCannotCatchUpGivesThatUpForAWhile() {
+        DatagramBatch full = fake(DatagramBatch.class, (name, first) -> DatagramBatch.MAX_SIZE);
+        BatchReader reader = new BatchReader(fake(Loop.class, (name, first) -> nowNanos), () -> full, (batch, backlog) -> {
+            batches++;
+            nowNanos += 10 * BATCH_NANOS;
+        });
+        nowNanos = SECONDS.toNanos(1);
+
+        reader.catchUp();
+        int read = batches;
+        assertThat(nowNanos).isBetween(MILLISECONDS.toNanos(1_100), MILLISECONDS.toNanos(1_500));
+
+        nowNanos += SECONDS.toNanos(1);
+        reader.catchUp();
+        assertThat(batches).isEqualTo(read);
     }
 
     private static <T> T fake(Class<T> type, BiFunction<String, Object, Object> answers) {

@@ -73,7 +73,7 @@ final class AppendWindow {
             usualMs = lastWaitMs;
         }
         // One pause must not slow the repeats of the next seconds.
-        double errorMs = Math.min(lastWaitMs - usualMs, 2 * lateAfterMs() + 1);
+        double errorMs = Math.min(lastWaitMs - usualMs, 2.0 * lateAfterMs() + 1);
         usualMs += errorMs / 8;
         deviationMs += (Math.abs(errorMs) - deviationMs) / 4;
     }

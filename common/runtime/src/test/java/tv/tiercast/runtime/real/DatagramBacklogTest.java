@@ -58,6 +58,24 @@ class DatagramBacklogTest {
         assertThat(handled).isOne();
     }
 
+    @Test
+    void overdueOnesGetTwiceTheTimeOfOtherWorkBetweenItsSteps() {
+        for (int number = 0; number < DatagramBacklog.MOST_WAITING; number++) {
+            backlog.add(new Datagram(number, 0));
+        }
+        nowNanos = 300 * MS;
+        backlog.takeShare();
+        assertThat(handled).isZero();
+
+        nowNanos = 500 * MS;
+        backlog.takeShare();
+        handled = 0;
+        nowNanos += 10 * MS;
+        backlog.takeShare();
+
+        assertThat(handled * HANDLING_NANOS).isEqualTo(20 * MS);
+    }
+
     private void receiveEvery(long betweenNanos) {
         for (int sent = 0; nowNanos < 10_000 * MS; ) {
             nowNanos += 30 * MS; // for planning and reports

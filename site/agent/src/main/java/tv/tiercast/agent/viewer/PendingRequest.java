@@ -120,7 +120,7 @@ final class PendingRequest {
 
     /** A crowd's retries queue up behind the first, so most have crossed its "pending". */
     boolean needsAnswerToRetry(ViewerEndpoint from, long nowMs) {
-        return toldPending && !from.isLossless()
+        return (toldPending && !from.isLossless())
                 ? nowMs - toldPendingMs >= CROSSING_MS
                 : nowMs - arrivedMs >= AgentRequestQueue.PENDING_AFTER_MS;
     }

@@ -39,6 +39,15 @@ class AgentRequestQueueTest implements Standing {
         assertThat(queue.hasUnsent()).isFalse();
     }
 
+    @Test
+    void oneThatIsReadLateIsPendingAtOnce() {
+        PendingRequest prompt = ask(1, 600);
+        PendingRequest late = ask(2, 800);
+
+        assertThat(prompt.toldPending).isFalse();
+        assertThat(late.toldPending).isTrue();
+    }
+
     private PendingRequest ask(long viewer, long nowMs) {
         Request request = Request.newBuilder().setId(1).setChannel(5).build();
         PendingRequest ask = new PendingRequest(
