@@ -125,6 +125,7 @@ final class ScriptedControllers {
     long echoHeldMs;
 
     long announcedCommitMs;
+    boolean busy;
     long clockAheadMs;
     boolean served = true;
     boolean grantsClaims = true;
@@ -525,6 +526,7 @@ final class ScriptedControllers {
                                 .setTerm(term)
                                 .setLeader(leader)
                                 .setCommitMs(announcedCommitMs)
+                                .setBusy(busy)
                                 .setServed(served)));
         if (echoes) {
             frame.getEchoBuilder()

@@ -19,6 +19,7 @@ import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Echo;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.Question;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
@@ -66,7 +67,7 @@ public final class AgentLink {
     /** By site: the revisions that it has been sent, and has not confirmed. */
     private final Map<Integer, Long> unconfirmed = new ConcurrentHashMap<>(0);
 
-    private long repeatAtMs = Long.MIN_VALUE;
+    private long repeatedMs = Long.MIN_VALUE;
 
     public AgentLink(Link link, Counters counters, Settings settings) {
         this.doubts = new SealDoubts(settings);
@@ -123,12 +124,17 @@ public final class AgentLink {
         unconfirmed.remove(site, revision);
     }
 
+    /** Whether the agent had read on past the last repeat when it asked. One that is only slow needs no more. */
+    synchronized boolean hasPassedLastRepeat(Question question) {
+        return question.getHeardMs() >= repeatedMs;
+    }
+
     /** The sites whose revisions should be sent again now. */
     synchronized Collection<Integer> takeRepeats(long nowMs) {
-        if (unconfirmed.isEmpty() || nowMs < repeatAtMs) {
+        if (unconfirmed.isEmpty() || nowMs < repeatedMs + LEAST_REPEAT_GAP_MS) {
             return List.of();
         }
-        repeatAtMs = nowMs + LEAST_REPEAT_GAP_MS;
+        repeatedMs = nowMs;
         return unconfirmed.keySet();
     }
 
@@ -228,6 +234,16 @@ public final class AgentLink {
             counters.count(Counter.AGENTS_DROPPED);
             close();
         }
+    }
+
+    /** Its datagrams may still pass, so its keys stay. */
+    void dropLink(String cause) {
+        if (isLinked()) {
+            LOG.warn("Dropping the link from {}: {}", link.peer().name(), cause);
+            counters.count(Counter.AGENTS_DROPPED);
+            onClosed();
+        }
+        link.abort();
     }
 
     void close() {

@@ -61,7 +61,7 @@ final class LinkLane implements LinkHandler {
         this.channels = channels;
         this.shards = shards;
         this.directoryChecked = directoryChecked;
-        new LinkRounds<>(loop, ROUND_MS, links.values(), due -> due.forEach(this::inspect));
+        loop.every(ROUND_MS, MILLISECONDS, () -> List.copyOf(links.values()).forEach(this::inspect));
         loop.every(ANNOUNCE_MS, MILLISECONDS, () -> {
             if (!links.isEmpty()) {
                 announceNetwork();
@@ -147,7 +147,7 @@ final class LinkLane implements LinkHandler {
         }
         // Counted in rounds, so that our own pause drops nobody.
         if (++agent.silentRounds > SiteProtocol.DEAD_LINK_MS / ROUND_MS) {
-            agent.drop("it has been silent for " + SiteProtocol.DEAD_LINK_MS / 1000 + " s");
+            agent.dropLink("it has been silent for " + SiteProtocol.DEAD_LINK_MS / 1000 + " s");
         }
     }
 
