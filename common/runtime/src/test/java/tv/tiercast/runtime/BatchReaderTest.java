@@ -43,10 +43,11 @@ class BatchReaderTest {
     @Test
     void aLoopThatCannotCatchUpGivesThatUpForAWhile() {
         DatagramBatch full = fake(DatagramBatch.class, (name, first) -> DatagramBatch.MAX_SIZE);
-        BatchReader reader = new BatchReader(fake(Loop.class, (name, first) -> nowNanos), () -> full, (batch, backlog) -> {
-            batches++;
-            nowNanos += 10 * BATCH_NANOS;
-        });
+        BatchReader reader =
+                new BatchReader(fake(Loop.class, (name, first) -> nowNanos), () -> full, (batch, backlog) -> {
+                    batches++;
+                    nowNanos += 10 * BATCH_NANOS;
+                });
         nowNanos = SECONDS.toNanos(1);
 
         reader.catchUp();

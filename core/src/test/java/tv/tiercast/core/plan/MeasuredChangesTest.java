@@ -12,7 +12,8 @@ class MeasuredChangesTest {
 
     MeasuredChangesTest() {
         Survey.Builder survey = Survey.newBuilder();
-        LongStream.rangeClosed(1, 1_000).forEach(viewer -> survey.addViewer(viewer).addLink(TestSite.FAST));
+        LongStream.rangeClosed(1, 1_000)
+                .forEach(viewer -> survey.addViewer(viewer).addLink(TestSite.FAST));
         measurements.accept(1, survey.build());
     }
 
