@@ -4,6 +4,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 
 - [a-request-ends-the-doubt-about-loss](a-request-ends-the-doubt-about-loss.md): A request blames a viewer for loss that is in doubt.
 - [a-request-unshares-a-loss](a-request-unshares-a-loss.md): A neighbour's slow request made a shared loss count as the others' own.
+- [a-ride-that-a-mate-blocked](a-ride-that-a-mate-blocked.md): A screen was lowered because its mate stood in its way.
 - [accepted-changes-test-races-an-expiry](accepted-changes-test-races-an-expiry.md): `AcceptedChangesTest` races a tier's expiry.
 - [add-takes-anothers-port](add-takes-anothers-port.md): `cluster add` took a port of another controller.
 - [address-text-ignored](address-text-ignored.md): A changed `address_text` was ignored with 200.

@@ -256,6 +256,9 @@ public final class SitePlanner {
         boolean idle = now.work.budget() == null && !draft.movesAnyone();
         if (!idle && !now.work.requests().isEmpty() && now.links.lines().areMakingRoom()) {
             rationing.raiseClaimants();
+            if (now.work.budget() == null && now.links.lines().onlyMakeRoom(draft)) {
+                return rationing.finish(rationing.admitBesideMates(now.work.requests(), now.work.frugal()));
+            }
         }
         return rationing.finish(
                 idle ? rationing.admit(now.work.requests(), now.work.frugal(), now.work.mostRiders()) : 0);

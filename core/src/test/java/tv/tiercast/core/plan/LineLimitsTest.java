@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
 import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
@@ -129,6 +130,23 @@ class LineLimitsTest {
         tight.join(4, 4, BASIC, 400);
 
         assertThat(List.of(tight.kbps(2), tight.kbps(3))).containsExactly(4_500, 400);
+    }
+
+    @Test
+    void aScreenWhoseGroupARequestClosesTakesItsShareBackToRide() {
+        int[] ladder = {400, 1_500, 4_500};
+        TestSite tight = new TestSite(SmallLineups.lineup(4, ladder, ladder, ladder), 10_950);
+        tight.join(1, 2, CRITICAL, 4_500);
+        tight.join(5, 3, PREMIUM, 4_500);
+        tight.join(2, 1, STANDARD, 4_500);
+        tight.join(3, 2, BASIC, 4_500);
+        tight.lines.addAll(site.lines);
+        tight.run(20_000);
+        assertThat(List.of(tight.kbps(2), tight.kbps(3))).containsExactly(1_500, 4_500);
+
+        tight.join(4, 1, CRITICAL, 4_500);
+
+        assertThat(List.of(tight.kbps(4), tight.kbps(2), tight.kbps(3))).containsExactly(4_500, 4_500, 400);
     }
 
     @Test

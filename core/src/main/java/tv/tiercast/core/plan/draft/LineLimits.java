@@ -90,6 +90,20 @@ public final class LineLimits {
         return makingRoom.size() > givenUp.size();
     }
 
+    /** Whether the draft moves nobody but those screens. */
+    public boolean onlyMakeRoom(Draft draft) {
+        LongSet moved = new LongOpenHashSet();
+        draft.forEachViewer(seat -> seat.kbps != seat.heldKbps, moved::add);
+        for (LineLimit limit : makingRoom) {
+            for (Seat seat : new DraftedLine(draft, limit).seats) {
+                if (seat.kbps < seat.heldKbps) {
+                    moved.remove(seat.viewer);
+                }
+            }
+        }
+        return moved.isEmpty();
+    }
+
     /** An asker's ceiling, less what its lines have no room for. If that is its goal's own group, it is marked to share a mate's. Other moves are held to them until a survey has seen the request. */
     int mostKbps(Draft draft, SiteRequest request, Seat asker, int ceilingKbps) {
         int mostKbps = Math.min(ceilingKbps, caps.ofAskerKbps(asker.viewer));

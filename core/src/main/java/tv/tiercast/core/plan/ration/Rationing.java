@@ -171,6 +171,14 @@ public final class Rationing {
     }
 
     /**
+     * The same in a draft where mates give way, and no claimant has taken their room. It was then for a screen whose group the
+     * first request closes, and which must ride a dearer one or be lowered.
+     */
+    public int admitBesideMates(List<SiteRequest> requests, boolean frugal) {
+        return admitFirst(requests, frugal) ? 1 : 0;
+    }
+
+    /**
      * Settles the first of these requests, and returns whether it did. If higher priorities wait for the room that it
      * needs, the record raises them instead, and the next one sees whether the request fits in what they have left.
      */
