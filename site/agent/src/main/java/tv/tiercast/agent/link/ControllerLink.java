@@ -267,6 +267,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
                     AgentFrame.newBuilder()
                             .setQuestion(Question.newBuilder()
                                     .setShards(controllers.shardBits())
+                                    .setLacksLinks(controllers.lacksLinksFor(this, nowMs))
                                     .setHeardMs(echoes.controllerMs())),
                     onLink);
             if (!onLink) {
