@@ -99,7 +99,12 @@ public final class ControllerNode {
         return cluster;
     }
 
-    /** Completes once the directory lists this controller, its shards are loaded, and agents can connect. */
+    /** Completes once the directory lists this controller. Its shards then begin to vote. */
+    public CompletableFuture<Member> membership() {
+        return router.membership();
+    }
+
+    /** Completes once its shards are loaded too, and agents can connect. */
     public CompletableFuture<Member> listing() {
         return router.listing();
     }

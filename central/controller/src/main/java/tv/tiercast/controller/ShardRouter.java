@@ -46,8 +46,10 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     private final SitePort port;
     private final LinkGuard guard;
     private final Map<Integer, ShardStateMachine> shards = new ConcurrentSkipListMap<>();
+    private final CompletableFuture<Member> membership = new CompletableFuture<>();
     private final CompletableFuture<Member> listing = new CompletableFuture<>();
     private volatile @Nullable ClusterView fleet;
+    private @Nullable ClusterView prepared;
 
     ShardRouter(
             Platform platform,
@@ -90,14 +92,26 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         return lostSettings;
     }
 
+    CompletableFuture<Member> membership() {
+        return membership.copy();
+    }
+
     CompletableFuture<Member> listing() {
         return listing.copy();
     }
 
     @Override
+    public void prepareFor(Directory stored) {
+        prepared = new ClusterView(stored, null);
+    }
+
+    @Override
     public void onDirectory(Directory directory) {
         ClusterView previous = fleet;
-        ClusterView next = new ClusterView(directory, previous);
+        ClusterView next = prepared != null && prepared.directory().equals(directory)
+                ? prepared
+                : new ClusterView(directory, previous);
+        prepared = null;
         // Before anything can be sent under the new settings.
         guard.revoke(next.settings().getRevocationsList());
         fleet = next;
@@ -110,6 +124,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         }
         lostSettings.onSettings(next.settings());
         port.onDirectory(previous, next);
+        directory.member(node.id()).ifPresent(membership::complete);
     }
 
     @Override

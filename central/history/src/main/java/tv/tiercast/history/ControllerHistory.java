@@ -90,11 +90,15 @@ public final class ControllerHistory implements AutoCloseable {
         return chronicler;
     }
 
-    /** Lets it ask and answer the other controllers, and copy from them what it lacks. */
+    /**
+     * Lets it ask and answer the other controllers, and copy from them what it lacks. The recorder starts only once the
+     * node's shards are loaded, since it would take their cores, and an earlier one has had the entries that they replay.
+     */
     @SuppressWarnings("FutureReturnValueIgnored") // the task throws nothing
     public void join(ControllerNode joined) {
         node = joined;
         sendBy(joined::tellChronicler);
+        joined.listing().thenRun(this::begin);
         joined.operator().addCheck(() -> {
             String trouble = keeper.trouble();
             return new HealthCheck("history", trouble.isEmpty(), false, trouble);
@@ -133,6 +137,10 @@ public final class ControllerHistory implements AutoCloseable {
 
     void sendBy(BiConsumer<Integer, ByteString> sender) {
         this.sender = sender;
+    }
+
+    void begin() {
+        keeper.begin();
     }
 
     InquiryExchange exchange() {

@@ -112,6 +112,7 @@ final class ThreeHistories implements AutoCloseable {
                 });
         history.sendBy((to, message) -> Optional.ofNullable(running.get(to))
                 .ifPresent(other -> other.chronicler().onMessage(id, message)));
+        history.begin();
         running.put(id, history);
     }
 

@@ -5,6 +5,9 @@ import java.util.List;
 
 /** The layer above replication. */
 public interface ClusterHandler {
+    /** Called on {@link Cluster#loop} while the log is being read, with what will probably be the first directory. */
+    default void prepareFor(Directory stored) {}
+
     /** Called on {@link Cluster#loop} with the first directory, before any shard opens, and each later one. */
     void onDirectory(Directory directory);
 

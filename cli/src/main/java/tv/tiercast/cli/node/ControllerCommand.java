@@ -138,12 +138,12 @@ public final class ControllerCommand implements Runnable {
             Credentials credentials,
             HeapHeadroom headroom) {
         try {
-            Address listed = node.listing().join().apiAddress();
+            Address listed = node.membership().join().apiAddress();
+            ApiServer.start(node, history, credentials, keys, bind == null ? listed : new Address(bind, listed.port()));
+            ReadyFile.announce(spec, "API at " + listed);
             long sites = node.operator().settings().getConfig().getSitesCount();
             headroom.expect(() -> Math.max(HEAP_BYTES_PER_SITE * sites, HEAP_BYTES_PER_VIEWER * node.viewers()));
             WarmStart.begin(ControllerNode.class, ClusterSettings.class);
-            ApiServer.start(node, history, credentials, keys, bind == null ? listed : new Address(bind, listed.port()));
-            ReadyFile.announce(spec, "API at " + listed);
         } catch (RuntimeException e) {
             platform.fail("the API did not start", e);
         }

@@ -98,10 +98,11 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(HistoryRoutes.of(history, fleet, past));
         RestoredTokens.watch(backend, timer);
         metrics = Suppliers.memoize(() -> new Metrics(backend, fleet, status, credentials));
-        listener = new HttpsListener(credentials, address);
+        listener = new HttpsListener(credentials, address, node.listing()::join);
         javalin = Javalin.create(this::configure);
     }
 
+    /** Returns once the node's shards are loaded. Until then it does all but open the port. */
     @SuppressWarnings("FutureReturnValueIgnored") // refresh() catches what it can throw
     public static ApiServer start(
             ControllerNode node, ControllerHistory history, Credentials credentials, Path keys, Address address) {

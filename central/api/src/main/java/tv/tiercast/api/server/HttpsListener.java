@@ -1,5 +1,6 @@
 package tv.tiercast.api.server;
 
+import java.io.IOException;
 import io.javalin.http.Context;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -43,11 +44,14 @@ final class HttpsListener {
 
     private final Credentials credentials;
     private final Address address;
+    private final Runnable beforeOpening;
     private final SslContextFactory.Server tls = new SslContextFactory.Server();
     private final ApiConnections<EndPoint> connections = new ApiConnections<>(MAX_CONNECTIONS, EndPoint::close);
     private Credentials.Material material;
 
-    HttpsListener(Credentials credentials, Address address) {
+    /** The port opens only once {@code beforeOpening} has returned, and the rest of the server starts before that. */
+    HttpsListener(Credentials credentials, Address address, Runnable beforeOpening) {
+        this.beforeOpening = beforeOpening;
         this.credentials = credentials;
         this.address = address;
         this.material = credentials.material();
@@ -64,6 +68,15 @@ final class HttpsListener {
         boolean loopback = host != null && host.isLoopbackAddress();
         ServerConnector connector =
                 new ServerConnector(server, 1, 1, loopback ? new DetectorConnectionFactory(secure) : secure, http) {
+                    @Override
+                    public void open() throws IOException {
+                        // Jetty calls it before all else, and again when it starts this connector, which is last.
+                        if (isStarting()) {
+                            beforeOpening.run();
+                            super.open();
+                        }
+                    }
+
                     @Override
                     protected SocketChannelEndPoint newEndPoint(
                             SocketChannel channel, ManagedSelector selector, SelectionKey key) {

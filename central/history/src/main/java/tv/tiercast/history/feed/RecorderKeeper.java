@@ -86,13 +86,13 @@ public final class RecorderKeeper implements AutoCloseable {
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread feeder = new Thread(this::keepRecording, "history-feed");
 
-    /** Null between a recorder's end and the next one's start. */
+    /** Null before the first recorder, and between one's end and the next one's start. */
     private volatile @Nullable Run run;
 
     private volatile String failure = "";
     private volatile long keepsFromMs;
 
-    /** Starts the first recorder. The {@code sender} carries messages to controllers' histories. */
+    /** The {@code sender} carries messages to controllers' histories. */
     public RecorderKeeper(
             Recording.Starter starter,
             Supplier<RecorderTerms> terms,
@@ -102,7 +102,11 @@ public final class RecorderKeeper implements AutoCloseable {
         this.terms = terms;
         this.spoolBytes = spoolBytes;
         this.inquiries = new RelayedInquiries(sender);
-        this.run = new Run(false);
+    }
+
+    /** Starts the first recorder. Sites that have changed before are copied to it. */
+    public void begin() {
+        run = new Run(false);
         feeder.setDaemon(true);
         feeder.start();
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.history.feed;
 
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -45,6 +46,11 @@ class RecorderKeeperTest {
             1 << 20,
             (to, message) -> sent.add(message));
     private StuckRecorder recorder;
+
+    @BeforeEach
+    void begin() {
+        keeper.begin();
+    }
 
     @AfterEach
     void stop() {

@@ -1,5 +1,6 @@
 package tv.tiercast.replication.mesh;
 
+import java.util.stream.IntStream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -22,13 +23,16 @@ import tv.tiercast.runtime.Urgency;
 
 /**
  * A controller's links to all others. A lane is a loop with its own link to each peer: one for the
- * pulse, which nothing else can delay, one for the directory, and a few that the shards share.
+ * pulse, which nothing else can delay, one for the directory, and one for each family of shards.
  */
 public final class Mesh {
     static final int PULSE_LANE = 0;
     static final int CONTROL_LANE = 1;
     static final int FIRST_SHARD_LANE = 2;
-    private static final int MAX_SHARD_LANES = 4;
+    /** With more cores, each of a dozen shards gets a thread, since two that shared one would fill it first. */
+    private static final int FEW_CORES = 4;
+
+    private static final int DOZEN = 12;
     /** Of 3, 6 or 12 founders each leads every 3rd, 6th or 12th shard, so all its shards are of one family. */
     private static final int FAMILIES = 3;
 
@@ -63,13 +67,14 @@ public final class Mesh {
         inboxLoop = platform.newLoop("peers", Urgency.PULSE);
         lanes.add(platform.newLoop("pulse", Urgency.PULSE));
         lanes.add(platform.newLoop("cluster"));
-        for (int lane = 0; lane < Integer.highestOneBit(Math.min(MAX_SHARD_LANES, platform.cores())); lane++) {
-            lanes.add(platform.newLoop("shards-" + lane));
-        }
+        List<Loop> homes = IntStream.range(0, homesFor(platform.cores()))
+                .mapToObj(home -> platform.newLoop("shards-" + home))
+                .toList();
+        lanes.addAll(homes.subList(0, Math.min(FAMILIES, homes.size())));
         for (int family = 0; family < FAMILIES; family++) {
             Loop shared = lanes.get(shardLane(family));
             Crowding crowding = new Crowding(shared.nowNanos());
-            for (Loop home : lanes.subList(FIRST_SHARD_LANE, lanes.size())) {
+            for (Loop home : homes) {
                 shardLoops.add(new MovingLoop(shared, home, crowding));
             }
         }
@@ -92,8 +97,13 @@ public final class Mesh {
         if (shard < 0) {
             return lanes.get(CONTROL_LANE);
         }
-        int homes = lanes.size() - FIRST_SHARD_LANE;
-        return shardLoops.get(shard % FAMILIES * homes + (shard + shard / 12) % homes);
+        int homes = shardLoops.size() / FAMILIES;
+        return shardLoops.get(shard % FAMILIES * homes + (shard + shard / DOZEN) % homes);
+    }
+
+    /** How many threads the shards may spread over. One starts only when it is first needed. */
+    private static int homesFor(int cores) {
+        return cores <= FEW_CORES ? Integer.highestOneBit(cores) : Math.max(1, cores / DOZEN) * DOZEN;
     }
 
     /** Dials controllers of an unknown cluster, only to hear their notices, until {@link #dropSeeds}. */

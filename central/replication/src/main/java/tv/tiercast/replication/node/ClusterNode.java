@@ -59,7 +59,8 @@ public final class ClusterNode implements Cluster {
 
     private final Platform platform;
     private final ClusterSettings settings;
-    private final NodeStore store;
+    private final NodeFolder folder;
+    private final CompletableFuture<NodeStore> readBack = new CompletableFuture<>();
     private final Roster roster;
     private final DirectoryCheck check;
     private final Mesh mesh;
@@ -76,8 +77,7 @@ public final class ClusterNode implements Cluster {
     public ClusterNode(Platform platform, ClusterSettings settings) {
         this.platform = platform;
         this.settings = settings;
-        NodeFolder folder = NodeFolder.open(platform, settings);
-        store = folder.store();
+        folder = NodeFolder.open(platform, settings);
         roster = new Roster(settings.id());
         folder.file().map(DirectoryFile::getDirectory).ifPresent(roster::adopt);
         folder.file().map(DirectoryFile::getRecoveryMark).ifPresent(roster::raiseRecoveryMark);
@@ -88,6 +88,7 @@ public final class ClusterNode implements Cluster {
         shards = new HostedReplicas(settings.id(), roster, check, mesh, editor);
     }
 
+    /** The loops shake hands and compile the settings while the calling thread reads the log. See journal/a-quick-restart.md. */
     @Override
     public void start(ClusterHandler above) {
         handler = above;
@@ -97,6 +98,17 @@ public final class ClusterNode implements Cluster {
         }
         loop().execute(() -> {
             mesh.dialSeeds(check.seeds());
+            if (stored.version() != 0) {
+                connect();
+                above.prepareFor(stored);
+            }
+        });
+        try {
+            readBack.complete(folder.readStore(platform));
+        } finally {
+            readBack.cancel(false);
+        }
+        loop().execute(() -> {
             if (stored.members().size() == 1) {
                 loop().schedule(AWAIT_CALLERS_MS, MILLISECONDS, this::beginOnce);
             } else if (stored.version() != 0) {
@@ -160,7 +172,7 @@ public final class ClusterNode implements Cluster {
             try {
                 roster.giveUp(id);
                 // Restarted keepers cannot read it from their log while they wait for the gone member.
-                relay(Edit.gone(id), done -> store.afterSaved(loop(), () -> result.complete(done.directory())), result);
+                relay(Edit.gone(id), done -> store().afterSaved(loop(), () -> result.complete(done.directory())), result);
             } catch (BadInputException | OperationFailedException e) {
                 result.completeExceptionally(e);
             }
@@ -226,8 +238,8 @@ public final class ClusterNode implements Cluster {
                 stopped,
                 reports.lostCopies(id(), all, roster),
                 reports.movingMs(),
-                store.log().end() - store.log().start(),
-                store.freeBytes());
+                store().log().end() - store().log().start(),
+                store().freeBytes());
     }
 
     @Override
@@ -247,12 +259,12 @@ public final class ClusterNode implements Cluster {
 
     @Override
     public boolean hasHungDisk() {
-        return store.watch().isHung();
+        return store().watch().isHung();
     }
 
     @Override
     public long diskSilentMs() {
-        return store.log().silentMs();
+        return store().log().silentMs();
     }
 
     /** Should a disk from these days come back, only a peer that is given from outside it could tell of the others. */
@@ -286,6 +298,11 @@ public final class ClusterNode implements Cluster {
         });
     }
 
+    /** A peer's newer directory may come before the log is read, and then waits for that. */
+    private NodeStore store() {
+        return readBack.join();
+    }
+
     private void listen() {
         Address advertised = roster.directory().member(id()).orElseThrow().peerAddress();
         Address given = requireNonNullElse(settings.listen(), advertised);
@@ -305,11 +322,11 @@ public final class ClusterNode implements Cluster {
                     "This disk may be older than the cluster, so nothing is served until {} have answered",
                     check.awaited());
         }
-        shards.start(store, platform::randomLong, this::openMachine);
+        shards.start(store(), platform::randomLong, this::openMachine);
         publish();
         shards.loaded().thenRun(() -> loop().execute(requireNonNull(handler)::onLoaded));
         loop().every(UPKEEP_MS, MILLISECONDS, this::upkeep);
-        loop().every(DiskWatch.TICK_MS, MILLISECONDS, store.watch()::tick);
+        loop().every(DiskWatch.TICK_MS, MILLISECONDS, store().watch()::tick);
     }
 
     private ShardMachine openMachine(Replica replica) {
@@ -331,7 +348,7 @@ public final class ClusterNode implements Cluster {
             return;
         }
         roster.adopt(newer);
-        store.saveDirectory(fileOf(newer));
+        store().saveDirectory(fileOf(newer));
         if (known == 0) {
             listen();
         }
@@ -354,7 +371,7 @@ public final class ClusterNode implements Cluster {
     private void onRecoveryMark(long mark) {
         if (roster.raiseRecoveryMark(mark)) {
             editor.giveUpSettings();
-            store.saveDirectory(fileOf(roster.state()));
+            store().saveDirectory(fileOf(roster.state()));
             if (begun) {
                 requireNonNull(handler).onRecovery();
             }
@@ -374,7 +391,7 @@ public final class ClusterNode implements Cluster {
         } else if (keeper != null && keeper.leads() && Roster.hasOneKeeper(own) && !theyAreAlone) {
             if (!discarding) {
                 discarding = true;
-                store.discardAndStop(
+                store().discardAndStop(
                         fileOf(theirs),
                         "this controller has served alone from a disk that is older than its cluster's other members."
                                 + " Its shards are set aside, and it will copy theirs when it is started again");
@@ -408,13 +425,18 @@ public final class ClusterNode implements Cluster {
         }
     }
 
-    private void publish() {
+    private void connect() {
         Directory directory = roster.directory();
         Map<Integer, Address> peers = new TreeMap<>();
         directory.members().stream()
                 .filter(member -> member.id() != id() && !directory.gone().contains(member.id()))
                 .forEach(member -> peers.put(member.id(), member.peerAddress()));
         mesh.connect(peers);
+    }
+
+    private void publish() {
+        connect();
+        Directory directory = roster.directory();
         requireNonNull(handler).onDirectory(directory);
         shards.onDirectory(directory);
         editor.onDirectory(roster.state());
@@ -473,7 +495,7 @@ public final class ClusterNode implements Cluster {
                 }
             });
         } else if (message.hasVoteThoughEmpty()) {
-            loop().execute(() -> store.afterSaved(loop(), () -> shards.deliver(from, message)));
+            loop().execute(() -> store().afterSaved(loop(), () -> shards.deliver(from, message)));
         } else if (message.hasConfirmQuestion()) {
             loop().execute(() -> prove(from, message.getConfirmQuestion()));
         } else if (message.hasConfirmAnswer()) {

@@ -1,5 +1,6 @@
 package tv.tiercast.replication.node;
 
+import java.nio.file.Path;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -20,24 +21,33 @@ import tv.tiercast.runtime.Platform;
 import tv.tiercast.storage.DamagedFileException;
 
 /** A controller's folder at start-up, with the directory file that it holds, if any. */
-record NodeFolder(NodeStore store, Optional<DirectoryFile> file) {
+record NodeFolder(DataFolder folder, Path path, Optional<DirectoryFile> file) {
     private static final Logger LOG = LoggerFactory.getLogger(NodeFolder.class);
 
     static NodeFolder open(Platform platform, ClusterSettings settings) {
         DataFolder folder = new DataFolder(platform.disk(settings.folder()));
         try {
-            Optional<DirectoryFile> file = readDirectory(folder, settings);
-            Optional<Directory> directory =
-                    file.map(DirectoryFile::getDirectory).map(Directories::view);
-            NodeStore store = new NodeStore(
+            return new NodeFolder(folder, settings.folder(), readDirectory(folder, settings));
+        } catch (IOException e) {
+            throw unusable(settings.folder(), e);
+        }
+    }
+
+    /** Reads the snapshots and the log, which is most of a start's work on the disk. */
+    NodeStore readStore(Platform platform) {
+        Optional<Directory> directory = file.map(DirectoryFile::getDirectory).map(Directories::view);
+        try {
+            return new NodeStore(
                     platform,
                     folder,
-                    shard ->
-                            directory.map(known -> hasOtherCopies(known, shard)).orElse(true));
-            return new NodeFolder(store, file);
+                    shard -> directory.map(known -> hasOtherCopies(known, shard)).orElse(true));
         } catch (IOException e) {
-            throw new OperationFailedException("cannot use " + settings.folder() + ": " + e.getMessage(), e);
+            throw unusable(path, e);
         }
+    }
+
+    private static OperationFailedException unusable(Path path, IOException cause) {
+        return new OperationFailedException("cannot use " + path + ": " + cause.getMessage(), cause);
     }
 
     private static Optional<DirectoryFile> readDirectory(DataFolder folder, ClusterSettings settings)
