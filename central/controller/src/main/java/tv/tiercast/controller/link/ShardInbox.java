@@ -27,7 +27,7 @@ public final class ShardInbox {
     private static final int MAX_APPEND_WEIGHT = 20_000;
 
     /** Nobody waits for a routine summary, so it is read when the loop next has other work, or with those of this many beats. */
-    private static final int SUMMARY_BEATS = 4;
+    private static final int SUMMARY_BEATS = Beat.in(20);
 
     /** Takes messages on the shard's loop. */
     @FunctionalInterface

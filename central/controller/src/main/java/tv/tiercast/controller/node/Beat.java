@@ -7,9 +7,13 @@ import java.util.concurrent.TimeUnit;
  * one fsync and one write to each peer, and a loop is woken once for many messages. Budget work keeps no beat.
  */
 public final class Beat {
-    private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("beatUs", 1000));
 
     private Beat() {}
+
+    public static int in(int ms) {
+        return (int) Math.max(1, ms * 1_000_000L / PERIOD_NANOS);
+    }
 
     /** When the next beat falls whose number is a multiple of this one. */
     public static long nextOfEvery(long nanos, int beats) {

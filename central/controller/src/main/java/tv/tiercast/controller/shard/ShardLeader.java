@@ -104,7 +104,7 @@ final class ShardLeader {
         }
         long atNanos = turns.hasUrgent()
                 ? Long.MIN_VALUE
-                : isCongested() ? Long.MAX_VALUE : turns.dueAtNanos(!awaitingProof.isEmpty());
+                : isCongested() ? Long.MAX_VALUE : turns.dueAtNanos(!awaitingProof.isEmpty(), !open.isEmpty());
         if (atNanos == Long.MAX_VALUE) {
             return;
         }

@@ -61,6 +61,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     private final ShardInbox inbox;
     private final Loop.Timer ticker;
     private final RecentLongest turnTimes = new RecentLongest();
+    private final EarlyWrites earlyWrites = new EarlyWrites();
     private volatile ShardPresence presence;
     private volatile long tickedMs;
     private volatile ShardGauges gauges = ShardGauges.EMPTY;
@@ -186,6 +187,8 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             post.setLeading(true);
             node.counters().count(Counter.LEADERSHIPS_GAINED);
             tick();
+            earlyWrites.drain(post.nowMs(), this::onSiteMessage);
+            endTurn();
         }
     }
 
@@ -248,6 +251,9 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         if (site != null) {
             site.onMessage(origin, message);
             consider(site);
+            if (leadership == null && replica.leader() == node.id()) {
+                earlyWrites.offer(origin, message, post.nowMs());
+            }
         }
         return site != null;
     }
@@ -281,6 +287,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         sites.setBusy(presence.getBusy());
         long tickMs = post.nowMs();
         tickedMs = tickMs;
+        earlyWrites.forgetOld(tickMs);
         post.after(0, () -> turnTimes.add(post.nowMs() - tickMs, post.nowMs()));
         boolean wantsNews = node.chronicler().wantsNews() && post.hasQuorum();
         for (StoredSite site : sites.all()) {

@@ -15,19 +15,25 @@ import tv.tiercast.controller.wire.SiteWrite;
 /**
  * Which of the sites' writes go in a leader's next entry.
  *
- * <p>Sites take turns, one write at a time. Budget work is proposed at once, and all else once in each {@link Beat}.
+ * <p>Sites take turns, one write at a time. Budget work is proposed at once, and so is all else while the log is idle. Under
+ * load, an entry holds what has gathered during the last one's commit, and at most one is proposed in each {@link Beat}.
+ * See journal/commits-without-a-wait.md.
  */
 final class WriteTurns {
     private static final int ENTRY_WRITES = 256;
     private static final int ENTRY_BYTES = 256 << 10;
 
     /** This paces a fleet-wide takeover, since every replica builds two ledgers from an opening. */
-    static final int OPENING_BYTES_PER_BEAT = 64 << 10;
+    private static final int OPENING_BYTES = 64 << 10;
+
+    /** How often those are proposed, and how often anything is while commits take longer, as between data centres. */
+    private static final int SLOW_BEATS = Beat.in(5);
 
     /** A site whose haste has changed is passed over when its turn comes. */
     private final Map<Haste, ObjectLinkedOpenHashSet<StoredSite>> lines = new EnumMap<>(Haste.class);
 
     private long routineAtNanos = Long.MIN_VALUE;
+    private long overlapAtNanos = Long.MIN_VALUE;
     private long openingsAtNanos = Long.MIN_VALUE;
 
     WriteTurns() {
@@ -48,9 +54,10 @@ final class WriteTurns {
     }
 
     /** When an entry is due for what is not urgent; {@link Long#MAX_VALUE} if none is. */
-    long dueAtNanos(boolean evenIfEmpty) {
+    long dueAtNanos(boolean evenIfEmpty, boolean committing) {
+        long atNanos = committing ? overlapAtNanos : routineAtNanos;
         return Math.min(
-                waits(Haste.ON_THE_BEAT) || evenIfEmpty ? routineAtNanos : Long.MAX_VALUE,
+                waits(Haste.ON_THE_BEAT) || evenIfEmpty ? atNanos : Long.MAX_VALUE,
                 waits(Haste.CUT_OPENING) || waits(Haste.OPENING) ? openingsAtNanos : Long.MAX_VALUE);
     }
 
@@ -61,14 +68,15 @@ final class WriteTurns {
             batch.fill(Haste.AT_ONCE, ENTRY_BYTES);
         } else {
             if (nowNanos >= openingsAtNanos) {
-                batch.fill(Haste.CUT_OPENING, OPENING_BYTES_PER_BEAT);
-                batch.fill(Haste.OPENING, OPENING_BYTES_PER_BEAT);
+                batch.fill(Haste.CUT_OPENING, OPENING_BYTES);
+                batch.fill(Haste.OPENING, OPENING_BYTES);
                 openingsAtNanos = batch.bytes == 0
                         ? openingsAtNanos
-                        : Beat.after(nowNanos, Math.max(1, batch.bytes / OPENING_BYTES_PER_BEAT));
+                        : Beat.after(nowNanos, SLOW_BEATS * Math.max(1, batch.bytes / OPENING_BYTES));
             }
             batch.fill(Haste.ON_THE_BEAT, ENTRY_BYTES);
             routineAtNanos = waits(Haste.ON_THE_BEAT) ? nowNanos : Beat.after(nowNanos, 1);
+            overlapAtNanos = waits(Haste.ON_THE_BEAT) ? nowNanos : Beat.nextOfEvery(nowNanos, SLOW_BEATS);
         }
         return batch;
     }
