@@ -149,6 +149,7 @@ public final class HistoryRecorder implements Recording {
             reply(RecorderReply.newBuilder()
                     .setProgress(RecorderProgress.newBuilder()
                             .setDuties(duties.getNumber())
+                            .setWriteFailure(follower.writeFailure())
                             .setKeepsFromMs(housekeeper.keepsFromMs(duties.getWallMs()))));
         } else {
             follower.read(note);

@@ -27,7 +27,7 @@ public final class InquiryExchange {
     private static final Duration LOOK_EVERY = Duration.ofMillis(200);
 
     /** What an inquiry gets in place of an answer that is too late. */
-    static final String TOO_LATE = "it did not answer in time";
+    public static final String TOO_LATE = "it did not answer in time";
 
     private final Map<Long, CompletableFuture<ByteString>> open = new ConcurrentHashMap<>();
     private final AtomicLong calls = new AtomicLong(ThreadLocalRandom.current().nextLong());

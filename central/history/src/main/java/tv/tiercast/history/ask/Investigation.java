@@ -283,7 +283,9 @@ public final class Investigation {
         send(
                         Maps.toMap(
                                 controllers,
-                                controller -> about(Inquiry.Subject.COVERAGE).build()),
+                                controller -> about(Inquiry.Subject.COVERAGE)
+                                        .setImpatient(patience.equals(COVERAGE_PATIENCE))
+                                        .build()),
                         patience)
                 .forEach((controller, answer) -> coverage.put(
                         controller,

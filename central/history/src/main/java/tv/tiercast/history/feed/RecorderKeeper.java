@@ -1,5 +1,6 @@
 package tv.tiercast.history.feed;
 
+import tv.tiercast.history.ask.InquiryExchange;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -41,6 +42,7 @@ public final class RecorderKeeper implements AutoCloseable {
     private static final int STUCK_AFTER_S = 120;
 
     private static final int BEHIND_AFTER_S = 60;
+    private static final int STALLED_AFTER_S = 5;
     private static final Duration CLOSING = Duration.ofSeconds(5);
     private static final String DOWN = "its history's process is down";
 
@@ -65,9 +67,15 @@ public final class RecorderKeeper implements AutoCloseable {
                     silentS.set(0);
                     readS = reply.getProgress().getDuties();
                     keepsFromMs = reply.getProgress().getKeepsFromMs();
-                    failure = "";
+                    String cause = reply.getProgress().getWriteFailure();
+                    failure = cause.isEmpty() ? "" : "its history cannot be written: " + cause;
                 }
             }
+        }
+
+        /** One that has yet to say anything may only be slow to start. */
+        boolean hasStalled() {
+            return readS > 0 && silentS.get() > STALLED_AFTER_S;
         }
 
         long behindS() {
@@ -123,7 +131,9 @@ public final class RecorderKeeper implements AutoCloseable {
         RelayedMessage.Builder relayed =
                 RelayedMessage.newBuilder().setController(from).setMessage(message.toByteString());
         Run now = run;
-        if (now != null
+        if (now != null && message.getInquiry().getImpatient() && now.hasStalled()) {
+            inquiries.fail(from, message.getCall(), InquiryExchange.TOO_LATE);
+        } else if (now != null
                 && room
                 && now.behindS() < BEHIND_AFTER_S
                 && now.spool.offer(FeedNote.newBuilder().setRelayed(relayed))) {

@@ -54,6 +54,7 @@ public final class FleetFollower {
     private @Nullable Lineup lineup;
     private volatile long wallMs;
     private volatile long busyMs = Long.MIN_VALUE / 2;
+    private String writeFailure = "";
     private long writtenMinute;
     private long nextWarningMs;
     private boolean failedThisMinute;
@@ -92,6 +93,11 @@ public final class FleetFollower {
     /** Whether any was short of CPU at the last looks. Any thread may call it. */
     public boolean areShardsBusy() {
         return Math.abs(wallMs - busyMs) <= BUSY_FOR_MS;
+    }
+
+    /** Why it could not write; empty once it has written for a whole minute. */
+    public String writeFailure() {
+        return writeFailure;
     }
 
     /** All that has been read so far. */
@@ -202,6 +208,7 @@ public final class FleetFollower {
         long dueMinute = (wallMs - ShardMinute.SETTLED_AFTER_MS) / HistoryTable.MINUTE_MS;
         if (dueMinute != writtenMinute) {
             writtenMinute = dueMinute;
+            writeFailure = failedThisMinute ? writeFailure : "";
             failedThisMinute = false;
             writeMinutes(minuteMs -> minuteMs != look.minuteMs());
         }
@@ -269,6 +276,7 @@ public final class FleetFollower {
             }
         } catch (IOException | SQLException e) {
             failedThisMinute = true;
+            writeFailure = e.toString();
             writer.discard();
             onFailure(e);
         }

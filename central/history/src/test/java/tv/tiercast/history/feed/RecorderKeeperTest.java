@@ -1,5 +1,8 @@
 package tv.tiercast.history.feed;
 
+import java.util.function.Consumer;
+import tv.tiercast.history.feed.wire.RecorderReply;
+import tv.tiercast.history.feed.wire.RecorderProgress;
 import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,8 +43,9 @@ class RecorderKeeperTest {
     private final BlockingQueue<StuckRecorder> started = new LinkedBlockingQueue<>();
     private final BlockingQueue<ByteString> sent = new LinkedBlockingQueue<>();
     private volatile boolean over;
+    private volatile Consumer<RecorderReply> replies;
     private final RecorderKeeper keeper = new RecorderKeeper(
-            (terms, replies) -> start(),
+            (terms, replies) -> start(replies),
             RecorderTerms::getDefaultInstance,
             1 << 20,
             (to, message) -> sent.add(message));
@@ -87,7 +91,43 @@ class RecorderKeeperTest {
         assertThat(nextError(8)).isEqualTo("its history is too far behind");
     }
 
-    private Recording start() {
+    @Test
+    void aQuestionThatOthersCanAnswerDoesNotWaitForOneThatHasStalled() throws Exception {
+        awaitRecorder();
+        tick(1);
+        report(RecorderProgress.newBuilder().setDuties(1));
+        tick(5);
+        keeper.relay(1, impatient(inquiry(6)));
+        tick(1);
+        keeper.relay(1, inquiry(7));
+        assertThat(sent).isEmpty();
+
+        keeper.relay(1, impatient(inquiry(8)));
+        assertThat(sent).hasSize(1);
+        assertThat(nextError(8)).isEqualTo("it did not answer in time");
+    }
+
+    @Test
+    void oneThatCannotWriteIsAnAlarmUntilItCan() throws Exception {
+        awaitRecorder();
+        report(RecorderProgress.newBuilder().setWriteFailure("no space left"));
+        assertThat(keeper.trouble()).isEqualTo("its history cannot be written: no space left");
+        report(RecorderProgress.newBuilder());
+        assertThat(keeper.trouble()).isEmpty();
+    }
+
+    private void report(RecorderProgress.Builder progress) {
+        replies.accept(RecorderReply.newBuilder().setProgress(progress).build());
+    }
+
+    private static ChroniclerMessage impatient(ChroniclerMessage message) {
+        return message.toBuilder()
+                .setInquiry(message.getInquiry().toBuilder().setImpatient(true))
+                .build();
+    }
+
+    private Recording start(Consumer<RecorderReply> listener) {
+        replies = listener;
         StuckRecorder next = new StuckRecorder();
         started.add(next);
         if (over) {

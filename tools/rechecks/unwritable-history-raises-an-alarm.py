@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A controller that cannot write its history records nothing, and raises no alarm.
+"""A controller that cannot write its history records nothing, and must raise an alarm.
 
 Its folder lies under a plain file here. A full disk that holds only the history does the same.
 """
