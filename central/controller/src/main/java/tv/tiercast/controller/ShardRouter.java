@@ -1,5 +1,6 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.controller.link.CommitRounds;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -45,6 +46,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     private final LostSettings lostSettings;
     private final SitePort port;
     private final LinkGuard guard;
+    private final CommitRounds rounds = new CommitRounds();
     private final Map<Integer, ShardStateMachine> shards = new ConcurrentSkipListMap<>();
     private final CompletableFuture<Member> membership = new CompletableFuture<>();
     private final CompletableFuture<Member> listing = new CompletableFuture<>();
@@ -140,7 +142,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
 
     @Override
     public ShardMachine openShard(Replica replica) {
-        ShardStateMachine shard = new ShardStateMachine(replica, node, settings.queries(), this);
+        ShardStateMachine shard = new ShardStateMachine(replica, node, rounds, settings.queries(), this);
         shards.put(replica.shard(), shard);
         return shard;
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.link;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
@@ -7,7 +8,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import tv.tiercast.controller.node.Beat;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.protocol.site.FromSite;
@@ -26,8 +26,8 @@ public final class ShardInbox {
     /** One site's huge append must not have the other sites' messages shed. */
     private static final int MAX_APPEND_WEIGHT = 20_000;
 
-    /** Nobody waits for a routine summary, so it is read when the loop next has other work, or with those of this many beats. */
-    private static final int SUMMARY_BEATS = Beat.in(20);
+    /** Nobody waits for a routine summary, so it is read when the loop next has other work, or with the others of this span. */
+    private static final long SUMMARY_NANOS = MILLISECONDS.toNanos(20);
 
     /** Takes messages on the shard's loop. */
     @FunctionalInterface
@@ -35,45 +35,56 @@ public final class ShardInbox {
         void receive(AgentLink link, List<FromSite> messages);
     }
 
-    private record Parcel(AgentLink link, List<FromSite> messages, boolean hasSteps, long weight) {}
+    private record Parcel(AgentLink link, List<FromSite> messages, long weight) {}
 
     private final Loop loop;
+    private final CommitRounds rounds;
     private final Receiver receiver;
     private final Counters counters;
     private final Queue<Parcel> parcels = new ConcurrentLinkedQueue<>();
     private final AtomicLong backlog = new AtomicLong();
     private final AtomicBoolean dueNow = new AtomicBoolean();
-    private final AtomicBoolean dueOnBeat = new AtomicBoolean();
+    private final AtomicBoolean dueInRound = new AtomicBoolean();
     private final AtomicBoolean dueAtLeisure = new AtomicBoolean();
-    private volatile long nextBeatNanos = Long.MIN_VALUE;
+    private volatile boolean leading;
 
-    public ShardInbox(Loop loop, Receiver receiver, Counters counters) {
+    public ShardInbox(Loop loop, CommitRounds rounds, Receiver receiver, Counters counters) {
         this.loop = loop;
+        this.rounds = rounds;
         this.receiver = receiver;
         this.counters = counters;
+    }
+
+    public void setLeading(boolean leading) {
+        this.leading = leading;
+    }
+
+    /** The leader has applied the entry that it proposed at this time. */
+    public void onCommitted(long proposedNanos) {
+        rounds.onCommitted(loop, proposedNanos);
     }
 
     public boolean isShedding() {
         return backlog.get() >= MAX_WEIGHT;
     }
 
-    /** Any thread may call it. Records wait for the next {@link Beat} if others came in this one. */
+    /** Any thread may call it. A leader's records wait for the next of its {@link CommitRounds}. */
     public void offer(AgentLink link, List<FromSite> messages, boolean urgent) {
         long waiting = backlog.get();
         if (waiting >= MAX_WEIGHT) {
             counters.add(Counter.MESSAGES_SHED, messages.size());
             return;
         }
-        Parcel parcel = new Parcel(link, messages, hasSteps(messages), weigh(messages));
+        Parcel parcel = new Parcel(link, messages, weigh(messages));
         backlog.addAndGet(parcel.weight);
         parcels.add(parcel);
-        long nowNanos = loop.nowNanos();
-        if (urgent || waiting >= TURN_WEIGHT || (parcel.hasSteps && nowNanos >= nextBeatNanos && !dueOnBeat.get())) {
+        boolean hasSteps = hasSteps(messages);
+        if (urgent || waiting >= TURN_WEIGHT || (hasSteps && !leading)) {
             deliverSoon();
-        } else if (parcel.hasSteps) {
-            deliverAt(nextBeatNanos, dueOnBeat);
+        } else if (hasSteps) {
+            deliverInNextRound();
         } else {
-            deliverAt(Beat.nextOfEvery(nowNanos, SUMMARY_BEATS), dueAtLeisure);
+            deliverAtLeisure();
         }
     }
 
@@ -84,11 +95,6 @@ public final class ShardInbox {
             Parcel parcel = parcels.poll();
             if (parcel == null) {
                 return;
-            }
-            if (parcel.hasSteps && !dueOnBeat.get()) {
-                // More are likely. Set from here, the timer spares their link's loop from waking this one to set it.
-                nextBeatNanos = Beat.after(loop.nowNanos(), 1);
-                deliverAt(nextBeatNanos, dueOnBeat);
             }
             weight += parcel.weight;
             backlog.addAndGet(-parcel.weight);
@@ -106,12 +112,22 @@ public final class ShardInbox {
         }
     }
 
-    private void deliverAt(long atNanos, AtomicBoolean due) {
-        if (!due.get() && due.compareAndSet(false, true)) {
-            long nowNanos = loop.nowNanos();
-            loop.schedule(Math.max(atNanos, nowNanos) - nowNanos, NANOSECONDS, () -> {
-                due.set(false);
-                deliver();
+    private void deliverInNextRound() {
+        if (!dueInRound.get() && dueInRound.compareAndSet(false, true)) {
+            rounds.join(loop, () -> {
+                dueInRound.set(false);
+                deliverSoon();
+            });
+        }
+    }
+
+    private void deliverAtLeisure() {
+        if (!dueAtLeisure.get() && dueAtLeisure.compareAndSet(false, true)) {
+            loop.schedule(SUMMARY_NANOS - Math.floorMod(loop.nowNanos(), SUMMARY_NANOS), NANOSECONDS, () -> {
+                dueAtLeisure.set(false);
+                if (!dueInRound.get()) {
+                    deliver();
+                }
             });
         }
     }

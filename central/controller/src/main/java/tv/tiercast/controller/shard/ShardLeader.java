@@ -24,7 +24,7 @@ final class ShardLeader {
     /** The same once the log has stalled for this long. */
     static final long STALLED_MS = 2_500;
 
-    private record Proposal(ShardEntry entry, List<Runnable> thenRun, int bytes, long atMs) {}
+    private record Proposal(ShardEntry entry, List<Runnable> thenRun, int bytes, long atMs, long atNanos) {}
 
     private final Replica replica;
     private final NodeContext node;
@@ -94,6 +94,7 @@ final class ShardLeader {
         Proposal done = open.remove();
         openBytes -= done.bytes;
         commitTimes.add(done.atMs, post.nowMs());
+        inbox.onCommitted(done.atNanos);
         done.thenRun.forEach(replica.loop()::execute);
     }
 
@@ -104,7 +105,7 @@ final class ShardLeader {
         }
         long atNanos = turns.hasUrgent()
                 ? Long.MIN_VALUE
-                : isCongested() ? Long.MAX_VALUE : turns.dueAtNanos(!awaitingProof.isEmpty(), !open.isEmpty());
+                : isCongested() ? Long.MAX_VALUE : turns.dueAtNanos(!awaitingProof.isEmpty());
         if (atNanos == Long.MAX_VALUE) {
             return;
         }
@@ -130,7 +131,7 @@ final class ShardLeader {
             ended = true;
             return;
         }
-        open.add(new Proposal(entry, awaitingProof, bytes.size(), post.nowMs()));
+        open.add(new Proposal(entry, awaitingProof, bytes.size(), post.nowMs(), replica.loop().nowNanos()));
         openBytes += bytes.size();
         awaitingProof = new ArrayList<>();
         node.counters().count(Counter.ENTRIES_PROPOSED);

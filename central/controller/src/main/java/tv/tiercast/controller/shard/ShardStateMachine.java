@@ -1,5 +1,6 @@
 package tv.tiercast.controller.shard;
 
+import tv.tiercast.controller.link.CommitRounds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -68,14 +69,14 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     private @Nullable ShardLeader leadership;
     private boolean removed;
 
-    public ShardStateMachine(Replica replica, NodeContext node, QueryHandler handler, Watcher watcher) {
+    public ShardStateMachine(Replica replica, NodeContext node, CommitRounds rounds, QueryHandler handler, Watcher watcher) {
         this.replica = replica;
         this.node = node;
         this.watcher = watcher;
         this.post = new ShardPost(replica, node, this::endTurn);
         this.sites = new ShardSites(replica.shard(), post);
         this.queries = new QueryDesk(replica.loop(), handler, sites, post, () -> leadership);
-        this.inbox = new ShardInbox(replica.loop(), this::onAgentMessages, node.counters());
+        this.inbox = new ShardInbox(replica.loop(), rounds, this::onAgentMessages, node.counters());
 
         this.presence = ShardPresence.newBuilder().setShard(replica.shard()).build();
         this.tickedMs = replica.loop().nowMs();
@@ -185,6 +186,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             sites.known().forEach(site -> site.writes().clear());
             leadership = new ShardLeader(replica, node, post, inbox);
             post.setLeading(true);
+            inbox.setLeading(true);
             node.counters().count(Counter.LEADERSHIPS_GAINED);
             tick();
             earlyWrites.drain(post.nowMs(), this::onSiteMessage);
@@ -334,6 +336,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             leadership.end();
             leadership = null;
             post.setLeading(false);
+            inbox.setLeading(false);
         }
     }
 }

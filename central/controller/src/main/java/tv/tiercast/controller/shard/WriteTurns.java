@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.EnumMap;
 import java.util.Map;
 import tv.tiercast.controller.format.Formats;
-import tv.tiercast.controller.node.Beat;
+import tv.tiercast.controller.link.CommitRounds;
 import tv.tiercast.controller.site.Haste;
 import tv.tiercast.controller.site.StoredSite;
 import tv.tiercast.controller.wire.ShardEntry;
@@ -15,9 +15,8 @@ import tv.tiercast.controller.wire.SiteWrite;
 /**
  * Which of the sites' writes go in a leader's next entry.
  *
- * <p>Sites take turns, one write at a time. Budget work is proposed at once, and so is all else while the log is idle. Under
- * load, an entry holds what has gathered during the last one's commit, and at most one is proposed in each {@link Beat}.
- * See journal/commits-without-a-wait.md.
+ * <p>Sites take turns, one write at a time. Budget work is proposed at once, and all else no more often than
+ * {@link CommitRounds} begin.
  */
 final class WriteTurns {
     private static final int ENTRY_WRITES = 256;
@@ -26,14 +25,16 @@ final class WriteTurns {
     /** This paces a fleet-wide takeover, since every replica builds two ledgers from an opening. */
     private static final int OPENING_BYTES = 64 << 10;
 
-    /** How often those are proposed, and how often anything is while commits take longer, as between data centres. */
-    private static final int SLOW_BEATS = Beat.in(5);
+    /** Those of all shards fall together, once in this span. */
+    private static final long OPENING_NANOS = CommitRounds.LONGEST_NANOS;
+
+    /** For what comes outside of a round, as through a relay. It is too short to hold up the next round. */
+    private static final long ROUTINE_NANOS = CommitRounds.SHORTEST_NANOS / 2;
 
     /** A site whose haste has changed is passed over when its turn comes. */
     private final Map<Haste, ObjectLinkedOpenHashSet<StoredSite>> lines = new EnumMap<>(Haste.class);
 
     private long routineAtNanos = Long.MIN_VALUE;
-    private long overlapAtNanos = Long.MIN_VALUE;
     private long openingsAtNanos = Long.MIN_VALUE;
 
     WriteTurns() {
@@ -54,10 +55,9 @@ final class WriteTurns {
     }
 
     /** When an entry is due for what is not urgent; {@link Long#MAX_VALUE} if none is. */
-    long dueAtNanos(boolean evenIfEmpty, boolean committing) {
-        long atNanos = committing ? overlapAtNanos : routineAtNanos;
+    long dueAtNanos(boolean evenIfEmpty) {
         return Math.min(
-                waits(Haste.ON_THE_BEAT) || evenIfEmpty ? atNanos : Long.MAX_VALUE,
+                waits(Haste.ON_THE_BEAT) || evenIfEmpty ? routineAtNanos : Long.MAX_VALUE,
                 waits(Haste.CUT_OPENING) || waits(Haste.OPENING) ? openingsAtNanos : Long.MAX_VALUE);
     }
 
@@ -72,11 +72,10 @@ final class WriteTurns {
                 batch.fill(Haste.OPENING, OPENING_BYTES);
                 openingsAtNanos = batch.bytes == 0
                         ? openingsAtNanos
-                        : Beat.after(nowNanos, SLOW_BEATS * Math.max(1, batch.bytes / OPENING_BYTES));
+                        : (Math.floorDiv(nowNanos, OPENING_NANOS) + Math.max(1, batch.bytes / OPENING_BYTES)) * OPENING_NANOS;
             }
             batch.fill(Haste.ON_THE_BEAT, ENTRY_BYTES);
-            routineAtNanos = waits(Haste.ON_THE_BEAT) ? nowNanos : Beat.after(nowNanos, 1);
-            overlapAtNanos = waits(Haste.ON_THE_BEAT) ? nowNanos : Beat.nextOfEvery(nowNanos, SLOW_BEATS);
+            routineAtNanos = waits(Haste.ON_THE_BEAT) ? nowNanos : nowNanos + ROUTINE_NANOS;
         }
         return batch;
     }

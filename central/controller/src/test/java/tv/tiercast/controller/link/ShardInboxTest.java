@@ -1,5 +1,6 @@
 package tv.tiercast.controller.link;
 
+import tv.tiercast.runtime.Loop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -25,10 +26,43 @@ class ShardInboxTest {
     private final World world = new World(1);
     private final List<Integer> steps = new ArrayList<>();
     private final Counters counters = new Counters();
-    private final ShardInbox inbox = new ShardInbox(
-            world.machine("controller").boot().newLoop("shard"),
-            (link, messages) -> steps.add(messages.get(0).getAppend().getStepsCount()),
-            counters);
+    private final Loop loop = world.machine("controller").boot().newLoop("shard");
+    private final CommitRounds rounds = new CommitRounds();
+    private final ShardInbox inbox = leadersInbox();
+
+    @Test
+    void recordsOfAllShardsGatherOnlyWhileACommitIsUnderWay() {
+        ShardInbox other = leadersInbox();
+        inbox.offer(null, List.of(RECORD), false);
+        world.runFor(Duration.ofNanos(200_000));
+        assertThat(steps).as("the log was idle").hasSize(1);
+
+        long proposedNanos = loop.nowNanos();
+        inbox.offer(null, List.of(RECORD), false);
+        other.offer(null, List.of(RECORD), false);
+        world.runFor(Duration.ofMillis(2));
+        assertThat(steps).hasSize(1);
+        inbox.onCommitted(proposedNanos);
+        world.runFor(Duration.ofNanos(200_000));
+        assertThat(steps).hasSize(3);
+
+        other.offer(null, List.of(RECORD), false);
+        other.onCommitted(proposedNanos);
+        world.runFor(Duration.ofMillis(4));
+        assertThat(steps).as("that entry was of the round before").hasSize(3);
+        world.runFor(Duration.ofMillis(1));
+        assertThat(steps).as("a slow commit holds up no more").hasSize(4);
+    }
+
+    private ShardInbox leadersInbox() {
+        ShardInbox made = new ShardInbox(
+                loop,
+                rounds,
+                (link, messages) -> steps.add(messages.get(0).getAppend().getStepsCount()),
+                counters);
+        made.setLeading(true);
+        return made;
+    }
 
     @Test
     void aStalledShardShedsWhatItHasNoRoomFor() {
@@ -53,7 +87,7 @@ class ShardInboxTest {
 
         inbox.offer(null, List.of(RECORD), false);
         world.runFor(Duration.ofMillis(1));
-        assertThat(steps).as("the summary has not used up this beat").containsExactly(0, 1);
+        assertThat(steps).as("the summary has not used up this round").containsExactly(0, 1);
 
         world.runFor(Duration.ofMillis(5));
         inbox.offer(null, SUMMARY, false);

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.shard;
 
+import tv.tiercast.controller.link.CommitRounds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -54,7 +55,7 @@ final class LoneShard implements ShardStateMachine.Watcher {
         NodeContext node =
                 new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, () -> 0, counters, Chronicler.NONE);
         QueryHandler echo = (view, query) -> query;
-        shard = new ShardStateMachine(replica, node, echo, this);
+        shard = new ShardStateMachine(replica, node, new CommitRounds(), echo, this);
     }
 
     static FromSite.Builder fromSite(int site) {
