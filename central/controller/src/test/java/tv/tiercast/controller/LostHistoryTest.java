@@ -72,6 +72,7 @@ class LostHistoryTest {
         next.ledger = new Ledger(agent.ledger);
         next.tableUnread = false;
         cluster.await("the new owner", next::owns);
+        cluster.run(20); // the query would race with the agent's word that it has delivered the opening
         assertThat(cluster.ledger(0, 0).size()).isEqualTo(11);
         assertThat(isUnreported()).isFalse();
     }

@@ -42,6 +42,11 @@ public interface Replica {
         return propose(entry);
     }
 
+    /** Whether the machine is still being built from a snapshot or the log, so that its state is of use to nobody. */
+    default boolean isBehind() {
+        return false;
+    }
+
     /** Viewers are waiting for the leader. For the next moments it is replaced after a shorter silence than usual. */
     default void watchLeaderClosely() {}
 }

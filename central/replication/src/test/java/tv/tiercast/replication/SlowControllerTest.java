@@ -41,6 +41,18 @@ class SlowControllerTest {
     }
 
     @Test
+    void aQueueThatComesAndGoesMovesNoShardInABurstButDoesIfItLasts() {
+        ReplicationCluster cluster = ReplicationCluster.started(6, 3, 3);
+        cluster.awaitSettled(0);
+        List<Long> terms = terms(cluster);
+
+        queueAtFirstController(cluster, 10_000);
+        assertThat(terms(cluster)).isEqualTo(terms);
+        queueAtFirstController(cluster, 5_000);
+        assertThat(leads(cluster, 0)).isZero();
+    }
+
+    @Test
     void aLeaderThatIsSlowWheneverItLeadsIsTriedLessAndLessOften() {
         ReplicationCluster cluster = ReplicationCluster.started(2, 3, 1);
         cluster.awaitSettled(0);
@@ -136,6 +148,13 @@ class SlowControllerTest {
         }
 
         assertThat(cluster.node(1).chains.get(0).replica.term()).isGreaterThan(term);
+    }
+
+    private static void queueAtFirstController(ReplicationCluster cluster, int forMs) {
+        for (int ms = 0; ms < forMs; ms += 130) {
+            delay(cluster, ms / 130 % 2 == 0 ? 15 : 45);
+            cluster.run(130);
+        }
     }
 
     private static void delay(ReplicationCluster cluster, int ms) {

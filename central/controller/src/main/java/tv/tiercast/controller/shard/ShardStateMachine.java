@@ -290,6 +290,9 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         long tickMs = post.nowMs();
         tickedMs = tickMs;
         earlyWrites.forgetOld(tickMs);
+        if (replica.isBehind()) {
+            return;
+        }
         post.after(0, () -> turnTimes.add(post.nowMs() - tickMs, post.nowMs()));
         boolean wantsNews = node.chronicler().wantsNews() && post.hasQuorum();
         for (StoredSite site : sites.all()) {

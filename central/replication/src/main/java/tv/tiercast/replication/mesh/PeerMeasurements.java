@@ -15,6 +15,11 @@ public record PeerMeasurements(Map<Integer, Probe> byMember) {
         return there == null || back == null ? OptionalLong.empty() : OptionalLong.of(Math.max(there, back));
     }
 
+    /** Whether its delay comes and goes. That is more often its load than its path. */
+    public boolean isErratic(int member) {
+        return probeOf(member).getErratic();
+    }
+
     private Probe probeOf(int member) {
         return byMember.getOrDefault(member, Probe.getDefaultInstance());
     }

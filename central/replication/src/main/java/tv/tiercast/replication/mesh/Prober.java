@@ -1,5 +1,6 @@
 package tv.tiercast.replication.mesh;
 
+import java.util.Comparator;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +17,7 @@ import tv.tiercast.replication.wire.Probe;
 final class Prober {
     static final int PERIOD_MS = 100;
     private static final int SAMPLES = 5;
+    private static final int ERRATIC_RATIO = 2;
 
     private final int self;
     private final BiConsumer<Integer, Probe> send;
@@ -63,6 +65,11 @@ final class Prober {
                 all.put(id, peer.last);
             }
         });
+        peers.values().stream()
+                .map(peer -> peer.roundTripsUs)
+                .filter(samples -> samples.size() == SAMPLES)
+                .min(Comparator.comparing(Collections::min))
+                .ifPresent(nearest -> own.setErratic(Collections.max(nearest) > ERRATIC_RATIO * Collections.min(nearest)));
         Probe probe = own.build();
         all.put(self, probe);
         measurements = new PeerMeasurements(all);

@@ -117,6 +117,11 @@ public final class ShardReplica implements Replica {
     }
 
     @Override
+    public boolean isBehind() {
+        return loader.isBehind();
+    }
+
+    @Override
     public boolean propose(ByteString entry) {
         boolean taken = proposeQuietly(entry);
         if (taken) {

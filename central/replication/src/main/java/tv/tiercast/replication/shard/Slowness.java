@@ -14,6 +14,9 @@ final class Slowness {
     private static final long SLOW_MARGIN_US = 8_000;
     private static final long QUICK_MARGIN_US = 5_000;
     private static final long SLOW_FOR_MS = 400;
+    /** A queue follows the shards to their next leader, so a delay that comes and goes must outlast a burst. */
+    private static final long ERRATIC_FOR_MS = 12_000;
+
     private static final long FIRST_PROBATION_MS = 3_000;
     private static final int MAX_DOUBLINGS = 6;
     private static final long FORGIVE_MS = 600_000;
@@ -23,6 +26,7 @@ final class Slowness {
 
     private static final class Verdict {
         long suspectMs;
+        long steadyMs;
         boolean slow;
         int relapses = -1;
         long slowAtMs;
@@ -60,19 +64,21 @@ final class Slowness {
         if (nearestUs.size() > 2) {
             long bestUs = nearestUs.values().stream().min(Long::compare).orElseThrow();
             nearestUs.forEach(
-                    (voter, us) -> judge(verdicts.computeIfAbsent(voter, id -> new Verdict()), us - 2 * bestUs));
+                    (voter, us) -> judge(verdicts.computeIfAbsent(voter, id -> new Verdict()), us - 2 * bestUs, measured.isErratic(voter)));
         }
     }
 
-    private void judge(Verdict verdict, long marginUs) {
+    private void judge(Verdict verdict, long marginUs, boolean erratic) {
         if (verdict.slow) {
             verdict.slow = marginUs > QUICK_MARGIN_US;
         } else {
             verdict.suspectMs = marginUs > SLOW_MARGIN_US ? verdict.suspectMs + JUDGE_EVERY_MS : 0;
-            if (verdict.suspectMs < SLOW_FOR_MS) {
+            verdict.steadyMs = marginUs > SLOW_MARGIN_US && !erratic ? verdict.steadyMs + JUDGE_EVERY_MS : 0;
+            if (verdict.steadyMs < SLOW_FOR_MS && verdict.suspectMs < ERRATIC_FOR_MS) {
                 return;
             }
             verdict.suspectMs = 0;
+            verdict.steadyMs = 0;
             verdict.slow = true;
             boolean forgiven = shard.nowMs() - verdict.slowAtMs > FORGIVE_MS;
             verdict.relapses = forgiven ? 0 : Math.min(MAX_DOUBLINGS, verdict.relapses + 1);
