@@ -63,9 +63,6 @@ public final class StoredSite implements SiteView {
     private final OwnerSurvey survey;
     private final NewsWatch news;
     private final SiteReports reports = new SiteReports();
-
-    /** Proposed since followers were last told of a commit at once. */
-    private int quietChanges;
     private final LoadSeries series = new LoadSeries();
 
     /** Replaced with each grant. */
@@ -109,10 +106,7 @@ public final class StoredSite implements SiteView {
         for (int i = 0; i < append.getStepsCount(); i++) {
             changes += append.getSteps(i).getRecord().getChangesCount();
         }
-        quietChanges += changes;
-        boolean matters = owner.isRelayed() || quietChanges > facts().viewers() / 4;
-        quietChanges = matters ? 0 : quietChanges;
-        return matters;
+        return owner.isRelayed() || changes > facts().viewers() / 4;
     }
 
     /** It throws nothing, whatever the site has put in the write. */

@@ -1,5 +1,6 @@
 package tv.tiercast.replication.shard;
 
+import java.util.NavigableSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,11 +17,14 @@ final class CommitNotices {
     private final Map<Integer, Long> told = new TreeMap<>();
     private final Set<Integer> owed = new TreeSet<>();
     private long urgentIndex;
-    private long announcedIndex;
+
+    /** The urgent entries whose commit has yet to be told. */
+    private final NavigableSet<Long> unannounced = new TreeSet<>();
 
     /** Followers hear of commits at once until they know of this one. */
     void hurry(long index) {
         urgentIndex = Math.max(urgentIndex, index);
+        unannounced.add(index);
     }
 
     boolean shouldSend(int to, Append append) {
@@ -34,21 +38,19 @@ final class CommitNotices {
         return true;
     }
 
-    /** A follower that is still syncing an urgent entry must not hear of its commit later than the others. */
+    /** A follower that is still syncing an urgent entry must not hear of its commit later than the others, nor wait for the next one's. */
     void sendUrgent(long commitIndex, IntConsumer tell) {
-        if (commitIndex >= urgentIndex && announcedIndex < urgentIndex) {
-            announcedIndex = urgentIndex;
+        Long newest = unannounced.floor(commitIndex);
+        if (newest != null) {
+            unannounced.headSet(newest, true).clear();
             List.copyOf(told.keySet()).stream()
-                    .filter(id -> told.getOrDefault(id, 0L) < urgentIndex)
+                    .filter(id -> told.getOrDefault(id, 0L) < newest)
                     .forEach(tell::accept);
         }
     }
 
     void sendOwed(long commitIndex, IntConsumer update) {
-        if (commitIndex > urgentIndex) {
-            urgentIndex = commitIndex;
-            announcedIndex = commitIndex;
-        }
+        urgentIndex = Math.max(urgentIndex, commitIndex);
         List.copyOf(owed).forEach(update::accept);
         owed.clear();
     }
