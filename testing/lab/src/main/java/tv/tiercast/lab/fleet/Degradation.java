@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import tv.tiercast.runtime.Crew;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.DiskFile;
 import tv.tiercast.runtime.Loop;
@@ -91,6 +92,11 @@ public final class Degradation {
         @Override
         public long randomLong() {
             return real.randomLong();
+        }
+
+        @Override
+        public Crew crew() {
+            return real.crew();
         }
 
         @Override
