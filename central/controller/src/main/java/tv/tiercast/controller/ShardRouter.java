@@ -1,6 +1,5 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.controller.link.CommitRounds;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -16,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.call.ClusterOperator;
 import tv.tiercast.controller.call.Vitals;
+import tv.tiercast.controller.link.CommitRounds;
 import tv.tiercast.controller.link.SitePort;
 import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.ClusterView;

@@ -1,7 +1,7 @@
 package tv.tiercast.api.server;
 
-import java.io.IOException;
 import io.javalin.http.Context;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.SelectionKey;

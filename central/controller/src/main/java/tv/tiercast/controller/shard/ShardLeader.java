@@ -131,7 +131,8 @@ final class ShardLeader {
             ended = true;
             return;
         }
-        open.add(new Proposal(entry, awaitingProof, bytes.size(), post.nowMs(), replica.loop().nowNanos()));
+        open.add(new Proposal(
+                entry, awaitingProof, bytes.size(), post.nowMs(), replica.loop().nowNanos()));
         openBytes += bytes.size();
         awaitingProof = new ArrayList<>();
         node.counters().count(Counter.ENTRIES_PROPOSED);

@@ -1,6 +1,5 @@
 package tv.tiercast.controller.shard;
 
-import tv.tiercast.controller.link.CommitRounds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.format.Formats;
 import tv.tiercast.controller.format.ImagePieces;
 import tv.tiercast.controller.link.AgentLink;
+import tv.tiercast.controller.link.CommitRounds;
 import tv.tiercast.controller.link.HostedShard;
 import tv.tiercast.controller.link.ShardInbox;
 import tv.tiercast.controller.node.Counter;
@@ -69,7 +69,8 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     private @Nullable ShardLeader leadership;
     private boolean removed;
 
-    public ShardStateMachine(Replica replica, NodeContext node, CommitRounds rounds, QueryHandler handler, Watcher watcher) {
+    public ShardStateMachine(
+            Replica replica, NodeContext node, CommitRounds rounds, QueryHandler handler, Watcher watcher) {
         this.replica = replica;
         this.node = node;
         this.watcher = watcher;

@@ -72,7 +72,8 @@ final class WriteTurns {
                 batch.fill(Haste.OPENING, OPENING_BYTES);
                 openingsAtNanos = batch.bytes == 0
                         ? openingsAtNanos
-                        : (Math.floorDiv(nowNanos, OPENING_NANOS) + Math.max(1, batch.bytes / OPENING_BYTES)) * OPENING_NANOS;
+                        : (Math.floorDiv(nowNanos, OPENING_NANOS) + Math.max(1, batch.bytes / OPENING_BYTES))
+                                * OPENING_NANOS;
             }
             batch.fill(Haste.ON_THE_BEAT, ENTRY_BYTES);
             routineAtNanos = waits(Haste.ON_THE_BEAT) ? nowNanos : nowNanos + ROUTINE_NANOS;

@@ -1,6 +1,5 @@
 package tv.tiercast.controller.link;
 
-import tv.tiercast.runtime.Loop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -14,6 +13,7 @@ import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteSummary;
+import tv.tiercast.runtime.Loop;
 import tv.tiercast.simulator.World;
 
 class ShardInboxTest {

@@ -1,6 +1,5 @@
 package tv.tiercast.controller.shard;
 
-import tv.tiercast.controller.link.CommitRounds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import tv.tiercast.controller.format.Formats;
+import tv.tiercast.controller.link.CommitRounds;
 import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counters;

@@ -1,6 +1,5 @@
 package tv.tiercast.history.feed;
 
-import tv.tiercast.history.ask.InquiryExchange;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.operator.Chronicler;
+import tv.tiercast.history.ask.InquiryExchange;
 import tv.tiercast.history.feed.wire.FeedNote;
 import tv.tiercast.history.feed.wire.NoteBatch;
 import tv.tiercast.history.feed.wire.RecorderDuties;

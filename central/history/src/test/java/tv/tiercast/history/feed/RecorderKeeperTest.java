@@ -1,9 +1,5 @@
 package tv.tiercast.history.feed;
 
-import java.util.function.Consumer;
-import tv.tiercast.history.feed.wire.RecorderReply;
-import tv.tiercast.history.feed.wire.RecorderProgress;
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -12,10 +8,14 @@ import java.io.IOException;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.history.feed.wire.NoteBatch;
 import tv.tiercast.history.feed.wire.RecorderDuties;
+import tv.tiercast.history.feed.wire.RecorderProgress;
+import tv.tiercast.history.feed.wire.RecorderReply;
 import tv.tiercast.history.feed.wire.RecorderTerms;
 import tv.tiercast.history.row.ChroniclerMessage;
 import tv.tiercast.history.row.Inquiry;

@@ -1,8 +1,8 @@
 package tv.tiercast.replication.mesh;
 
-import java.util.Comparator;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -69,7 +69,8 @@ final class Prober {
                 .map(peer -> peer.roundTripsUs)
                 .filter(samples -> samples.size() == SAMPLES)
                 .min(Comparator.comparing(Collections::min))
-                .ifPresent(nearest -> own.setErratic(Collections.max(nearest) > ERRATIC_RATIO * Collections.min(nearest)));
+                .ifPresent(
+                        nearest -> own.setErratic(Collections.max(nearest) > ERRATIC_RATIO * Collections.min(nearest)));
         Probe probe = own.build();
         all.put(self, probe);
         measurements = new PeerMeasurements(all);

@@ -172,7 +172,10 @@ public final class ClusterNode implements Cluster {
             try {
                 roster.giveUp(id);
                 // Restarted keepers cannot read it from their log while they wait for the gone member.
-                relay(Edit.gone(id), done -> store().afterSaved(loop(), () -> result.complete(done.directory())), result);
+                relay(
+                        Edit.gone(id),
+                        done -> store().afterSaved(loop(), () -> result.complete(done.directory())),
+                        result);
             } catch (BadInputException | OperationFailedException e) {
                 result.completeExceptionally(e);
             }
@@ -392,9 +395,9 @@ public final class ClusterNode implements Cluster {
             if (!discarding) {
                 discarding = true;
                 store().discardAndStop(
-                        fileOf(theirs),
-                        "this controller has served alone from a disk that is older than its cluster's other members."
-                                + " Its shards are set aside, and it will copy theirs when it is started again");
+                                fileOf(theirs),
+                                "this controller has served alone from a disk that is older than its cluster's other members."
+                                        + " Its shards are set aside, and it will copy theirs when it is started again");
             }
         } else if (own.version() == 0 || Roster.hasOneKeeper(own) || !theyAreAlone) {
             adopt(theirs);

@@ -1,7 +1,7 @@
 package tv.tiercast.replication.node;
 
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -40,7 +40,8 @@ record NodeFolder(DataFolder folder, Path path, Optional<DirectoryFile> file) {
             return new NodeStore(
                     platform,
                     folder,
-                    shard -> directory.map(known -> hasOtherCopies(known, shard)).orElse(true));
+                    shard ->
+                            directory.map(known -> hasOtherCopies(known, shard)).orElse(true));
         } catch (IOException e) {
             throw unusable(path, e);
         }

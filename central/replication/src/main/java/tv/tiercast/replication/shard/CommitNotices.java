@@ -1,8 +1,8 @@
 package tv.tiercast.replication.shard;
 
-import java.util.NavigableSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;

@@ -63,8 +63,8 @@ final class Slowness {
         // Between two, nobody can tell whose the delay is.
         if (nearestUs.size() > 2) {
             long bestUs = nearestUs.values().stream().min(Long::compare).orElseThrow();
-            nearestUs.forEach(
-                    (voter, us) -> judge(verdicts.computeIfAbsent(voter, id -> new Verdict()), us - 2 * bestUs, measured.isErratic(voter)));
+            nearestUs.forEach((voter, us) -> judge(
+                    verdicts.computeIfAbsent(voter, id -> new Verdict()), us - 2 * bestUs, measured.isErratic(voter)));
         }
     }
 
