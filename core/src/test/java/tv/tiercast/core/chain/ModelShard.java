@@ -13,6 +13,7 @@ import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.chain.StoredChain;
 import tv.tiercast.protocol.ledger.Declaration;
 
 /** A site's three replicas as one real {@link ChainKeeper}. That they agree, and forget nothing, is Raft's part. */
@@ -80,15 +81,23 @@ final class ModelShard {
         beforeAppend.accept(append);
         long beforeVersion = end().version();
         List<ChainStep> passed = new ArrayList<>();
-        SiteReceipt receipt = keeper.append(append, (step, rows, before) -> {
+        SiteReceipt receipt = keeper.append(append, (stored, lateWallMs, before) -> {
+            ChainStep step = Steps.parse(stored.bytes());
             passed.add(step);
             if (step.hasRecord()) {
-                datesMs.add(rows.getWallMs());
+                datesMs.add(Steps.dated(step.getRecord(), lateWallMs).getWallMs());
             }
         });
         history.addAll(passed);
-        assertThat(receipt.getMiscounted()).as("a step is miscounted").isFalse();
-        assertThat(append.getStepsList()).allMatch(ChainStep::hasCounts);
+        Chain rebuilt = keeper.chain();
+        assertThat(List.of(keeper.delivered(), keeper.end())).containsExactly(rebuilt.baseFacts(), rebuilt.endFacts());
+        if (keeper.delivered().version() % 5 == 0) {
+            StoredChain folded = keeper.beginFold();
+            keeper.endFold(
+                    folded.getDeliveredCount(),
+                    new Rebuild(folded).delivered().snapshot().toByteString());
+        }
+        assertThat(Steps.parsed(append.getStepsList())).allMatch(ChainStep::hasCounts);
         if (receipt.getBroken() != BrokenRule.NO_RULE_BROKEN) {
             brokenRules.add(receipt.getBroken());
             site.time.tell("an append of", from, "breaks", receipt.getBroken(), receipt.getDetail());

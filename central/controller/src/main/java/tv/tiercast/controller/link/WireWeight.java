@@ -7,6 +7,9 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.chain.SiteAppend;
 
 /** What an encoded message would cost to parse. Its length does not tell, since two bytes can make an object of a hundred. */
 final class WireWeight {
@@ -15,12 +18,20 @@ final class WireWeight {
 
     private static final int MAX_DEPTH = 16;
 
+    /** The steps of a shorter message cannot cost much more than the message itself is charged. */
+    private static final int SHORT_BYTES = 512;
+
+    private static final FieldDescriptor STEPS =
+            SiteAppend.getDescriptor().findFieldByNumber(SiteAppend.STEPS_FIELD_NUMBER);
+
     private final CodedInputStream input;
+    private final boolean weighsSteps;
     private final int mostObjects;
     private int objects;
 
     private WireWeight(ByteString message, int limit) {
         input = message.newCodedInput();
+        weighsSteps = message.size() > SHORT_BYTES;
         mostObjects = limit / BYTES_PER_OBJECT;
     }
 
@@ -33,6 +44,14 @@ final class WireWeight {
         return Math.max(message.size(), scan.objects * BYTES_PER_OBJECT);
     }
 
+    /** Steps are stored unread, but a rebuild will parse them. */
+    private @Nullable Descriptor typeIn(FieldDescriptor field) {
+        if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+            return field.getMessageType();
+        }
+        return weighsSteps && field.equals(STEPS) ? ChainStep.getDescriptor() : null;
+    }
+
     private void count(Descriptor type, int depth) throws IOException {
         while (objects <= mostObjects && !input.isAtEnd()) {
             int tag = input.readTag();
@@ -43,9 +62,10 @@ final class WireWeight {
             }
             boolean known = field != null && field.getLiteType().getWireType() == wireType;
             objects += known && wireType != WireFormat.WIRETYPE_LENGTH_DELIMITED ? 0 : 1;
-            if (field != null && known && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+            Descriptor nested = field != null && known ? typeIn(field) : null;
+            if (nested != null) {
                 int outer = input.pushLimit(input.readRawVarint32());
-                count(field.getMessageType(), depth + 1);
+                count(nested, depth + 1);
                 input.popLimit(outer);
             } else {
                 input.skipField(tag);

@@ -22,7 +22,7 @@ final class WriteTurns {
     private static final int ENTRY_WRITES = 256;
     private static final int ENTRY_BYTES = 256 << 10;
 
-    /** This paces a fleet-wide takeover, since every replica builds two ledgers from an opening. */
+    /** This paces a fleet-wide takeover, so that openings do not stand in the log before requests. */
     private static final int OPENING_BYTES = 64 << 10;
 
     /** Those of all shards fall together, once in this span. */
@@ -105,7 +105,7 @@ final class WriteTurns {
                     SiteWrite write = site.writes().take();
                     entry.addWrites(write);
                     bytes += write.getSerializedSize();
-                    forFollowers |= haste == Haste.AT_ONCE || site.mattersToFollowers(write.getAppend());
+                    forFollowers |= haste == Haste.AT_ONCE || site.mattersToFollowers();
                 }
                 lineUp(site);
             }

@@ -1,29 +1,22 @@
 package tv.tiercast.controller.site;
 
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.format.Formats;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.DeclarationSeals;
 import tv.tiercast.controller.operator.LastOpener;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteView;
-import tv.tiercast.controller.story.ViewerHistory;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.chain.Declared;
-import tv.tiercast.core.chain.HiddenCuts;
 import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.CallClock;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.ledger.LedgerDifference;
 import tv.tiercast.core.ledger.PlannedBudgets;
-import tv.tiercast.core.ledger.RejectedRecordException;
-import tv.tiercast.protocol.chain.EndedCut;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
@@ -37,16 +30,15 @@ import tv.tiercast.protocol.ports.SitePorts;
 
 /** The replicated part of a site: its {@link ChainKeeper}, and the histories that follow from the writes. */
 public final class SiteLog {
-    private static final Logger LOG = LoggerFactory.getLogger(SiteLog.class);
-
-    final ViewerHistory history = new ViewerHistory();
     final DeclarationHistory audit = new DeclarationHistory();
     final NewsLog news = new NewsLog();
 
+    private final int site;
     private ChainKeeper keeper;
+    private SiteFolds folds;
 
-    /** The ledger while entries of 0.6.0 or earlier are applied to it. The keeper is made anew from it when next asked for. */
-    private @Nullable Ledger inherited;
+    /** Only while an earlier release's entries are replayed. */
+    private @Nullable EarlierSite earlier;
 
     private SitePorts ports = SitePorts.getDefaultInstance();
     private @Nullable LastOpener restoredOpener;
@@ -60,13 +52,16 @@ public final class SiteLog {
     private SiteOrigin origin = SiteOrigin.getDefaultInstance();
 
     public SiteLog(int site) {
+        this.site = site;
         keeper = new ChainKeeper(new Ledger(site));
+        folds = new SiteFolds(keeper, SiteImage.getDefaultInstance());
     }
 
-    public SiteLog(SiteImage image, long wallMs) {
-        keeper = image.hasKept()
-                ? new ChainKeeper(image.getKept())
-                : new ChainKeeper(Ledger.fromSnapshot(image.getLedger()));
+    public SiteLog(SiteImage stored, long wallMs) {
+        SiteImage image = EarlierSite.converted(stored);
+        keeper = new ChainKeeper(image.getKept());
+        site = keeper.delivered().site();
+        folds = new SiteFolds(keeper, image);
         restoredIndex = image.getLogIndex();
         logIndex = restoredIndex;
         budgetVersion = image.getBudgetVersion();
@@ -75,7 +70,6 @@ public final class SiteLog {
         figureRevision = image.getFigureRevision();
         openedGeneration = image.getGeneration();
         grantedGeneration = Math.max(openedGeneration, image.getGrantedGeneration());
-        history.load(image);
         news.load(image.getNews());
         audit.load(image, wallMs);
     }
@@ -100,7 +94,7 @@ public final class SiteLog {
         if (news.noted().getSerializedSize() > 0) {
             image.setNews(news.noted());
         }
-        history.save(image);
+        folds.saveTo(image);
         return image.build();
     }
 
@@ -115,28 +109,14 @@ public final class SiteLog {
             return;
         }
         SiteRecord record = Formats.recordOf(step);
-        Ledger before = inherited != null ? inherited : base();
-        Budget budgetBefore = before.budget();
-        boolean adopts = step.hasAdopted();
-        Ledger ledger = adopts ? Ledger.fromSnapshot(step.getAdopted()) : before;
-        int[] notes = ViewerHistory.notesOn(record, ledger);
-        try {
-            ledger.apply(record);
-        } catch (RejectedRecordException e) {
-            LOG.warn("An earlier release's record is rejected, as it was then: {}", e.getMessage());
-            return;
-        }
-        inherited = ledger;
-        if (adopts) {
-            history.adopt(step.getAdopted());
-        }
-        history.add(record, notes, ledger.size());
-        if (adopts || record.hasBudget()) {
+        boolean applied = earlier().apply(step, record, keeper, folds.stories(), (before, after) -> {
             budgetVersion = record.getVersion();
-            audit.add(budgetBefore, ledger.budget(), record.getWallMs());
+            audit.add(before, after, record.getWallMs());
+        });
+        if (applied) {
+            openedGeneration = Math.max(openedGeneration, step.getGeneration());
+            grantedGeneration = openedGeneration;
         }
-        openedGeneration = Math.max(openedGeneration, step.getGeneration());
-        grantedGeneration = openedGeneration;
     }
 
     /** Comes before each write. Returns false if a snapshot already held that entry. */
@@ -154,18 +134,19 @@ public final class SiteLog {
         return grant;
     }
 
-    SiteReceipt append(SiteAppend append, long wallMs, ChainKeeper.Delivery watcher) {
-        return keeper().append(append, (step, inRows, before) -> {
-            if (step.hasOpening()) {
-                onOpened(step.getOpening(), step.getEndedCut(), before, wallMs);
-            } else {
-                history.add(inRows, ViewerHistory.notesOn(inRows, before), before.size());
-                if (inRows.hasBudget()) {
-                    onBudget(inRows.getBudget(), inRows.getVersion(), before, wallMs);
-                }
-            }
-            watcher.accept(step, inRows, before);
-        });
+    /** @param format that of the log's entry */
+    SiteReceipt append(SiteAppend append, int format, long wallMs, ChainKeeper.Delivery watcher) {
+        ChainKeeper present = keeper();
+        if (format < Formats.ENTRY) {
+            return earlier().append(append, present, counted -> store(counted, wallMs, watcher));
+        }
+        earlier = null;
+        return store(append, wallMs, watcher);
+    }
+
+    SiteFolds folds() {
+        keeper();
+        return folds;
     }
 
     void store(PortsWrite write) {
@@ -215,27 +196,21 @@ public final class SiteLog {
     }
 
     ChainKeeper keeper() {
-        if (inherited != null) {
-            keeper = new ChainKeeper(inherited);
-            inherited = null;
+        if (earlier != null) {
+            earlier.handOver((converted, folded) -> {
+                keeper = converted;
+                folds = new SiteFolds(converted, folded);
+            });
         }
         return keeper;
     }
 
-    Ledger base() {
-        return keeper().chain().base();
-    }
-
-    Ledger end() {
-        return keeper().chain().end();
-    }
-
     SiteFacts delivered() {
-        return keeper().chain().baseFacts();
+        return keeper().delivered();
     }
 
     SiteFacts stored() {
-        return keeper().chain().endFacts();
+        return keeper().end();
     }
 
     Declared declared() {
@@ -243,7 +218,7 @@ public final class SiteLog {
     }
 
     int site() {
-        return keeper.chain().baseFacts().site();
+        return site;
     }
 
     /** Whether the site has yet to be opened since a restore or a recovery, so that the base may be far behind it. */
@@ -281,32 +256,33 @@ public final class SiteLog {
         return origin;
     }
 
-    /** A standby's cut, and requests that an earlier owner left stored, show in no record. */
-    private void onOpened(SiteSnapshot opening, EndedCut endedCut, Ledger before, long wallMs) {
-        if (before.owner().getEpoch() != 0 && !followsLoss()) { // otherwise nobody knows when its viewers came
-            SiteRecord cut = HiddenCuts.over(before, endedCut);
-            Ledger last = cut == null ? before : before.amendedBy(cut.getChangesList());
-            if (cut != null) {
-                history.add(
-                        cut.toBuilder().setWallMs(wallMs).build(), ViewerHistory.notesOn(cut, before), before.size());
+    private EarlierSite earlier() {
+        earlier = earlier != null ? earlier : new EarlierSite();
+        return earlier;
+    }
+
+    private SiteReceipt store(SiteAppend append, long wallMs, ChainKeeper.Delivery watcher) {
+        return keeper.append(append, wallMs, followsLoss(), (step, lateWallMs, before) -> {
+            folds.onDelivered(step);
+            if (step.isOpening()) {
+                onOpened(step.opening().getOpening(), before, wallMs);
+            } else if (step.changesBudget()) {
+                onBudget(step.budget(), step.version(), before, wallMs);
             }
-            SiteRecord moves = SiteRecord.newBuilder()
-                    .setVersion(opening.getVersion())
-                    .setWallMs(wallMs)
-                    .addAllChanges(LedgerDifference.moves(last, base()))
-                    .addAllRefusals(LedgerDifference.refusals(before, base()))
-                    .build();
-            history.add(moves, ViewerHistory.notesOn(moves, before), opening.getViewerCount());
-        }
+            watcher.accept(step, lateWallMs, before);
+        });
+    }
+
+    private void onOpened(SiteSnapshot opening, SiteFacts before, long wallMs) {
         restoredOpener = null;
-        history.adopt(opening);
+
         onBudget(opening.getBudget(), opening.getVersion(), before, wallMs);
         if (opening.getOwner().equals(keeper.granted())) {
             openedGeneration = grantedGeneration;
         }
     }
 
-    private void onBudget(Budget budget, long version, Ledger before, long wallMs) {
+    private void onBudget(Budget budget, long version, SiteFacts before, long wallMs) {
         audit.addStarts(before.budget(), budget, wallMs);
         budgetVersion = version;
         if (Budgets.effectiveKbps(budget) != before.budgetKbps()) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.replay.Promise;
+import tv.tiercast.core.chain.Steps;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.Installed;
@@ -92,7 +93,7 @@ class PlantedFallbackBugTest {
                         "controller",
                         AgentFrame::newBuilder,
                         frame -> frame.getMessagesBuilderList().forEach(message -> {
-                            if (message.getAppend().getStepsList().stream()
+                            if (Steps.parsed(message.getAppend().getStepsList()).stream()
                                     .anyMatch(step -> step.getRecord().getEarly())) {
                                 message.getAppendBuilder().clearSteps();
                             }
