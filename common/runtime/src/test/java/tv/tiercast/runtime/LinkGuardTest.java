@@ -3,11 +3,13 @@ package tv.tiercast.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.runtime.keys.Revocation;
 
 class LinkGuardTest {
     private static final Instant NOW = Instant.ofEpochSecond(1_000_000);
@@ -48,6 +50,17 @@ class LinkGuardTest {
         }
         guard.sweep(agent(2 * secondsLeft, ENROLLED), NOW);
         assertThat(replaced).hasValue(replacedAtOnce);
+    }
+
+    @Test
+    void keysThatOutliveALinkEndWithItsPeersCertificate() {
+        guard.sweep(FORWARDER, NOW.plusSeconds(10));
+        assertThat(guard.trusts(agent(5, null))).isFalse();
+        assertThat(guard.trusts(agent(30, null))).isTrue();
+
+        guard.revoke(List.of(new Revocation("agent", NOW, "signature").toText()));
+        assertThat(guard.trusts(agent(30, null))).isFalse();
+        assertThat(guard.trusts(FORWARDER)).isTrue();
     }
 
     /** It is overdue in its last 7 s. */

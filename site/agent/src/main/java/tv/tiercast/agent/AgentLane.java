@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.agent.link.ControllerPort;
 import tv.tiercast.agent.link.Controllers;
 import tv.tiercast.agent.link.ForwarderLink;
 import tv.tiercast.agent.link.Pulse;
@@ -79,7 +80,8 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         clock = new SiteClock(platform, loop);
         cuts = new CutsFirst(loop);
         rounds = new CutRounds(settings.sites().size() > 1 ? platform.crew() : Crew.NONE, sites::get);
-        settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, catalogs)));
+        ControllerPort port = new ControllerPort(platform.network(), loop);
+        settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, port, catalogs)));
         forwarder = new ForwarderLink(clock, this);
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
         id = platform.randomLong() | 1;
@@ -281,7 +283,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         viewers.calls().onTick(turns.isBehind());
         pulse.onLaneTick();
         long nowMs = clock.tick();
-        groups.forEach(group -> group.controllers.probe(nowMs));
+        groups.forEach(group -> group.controllers.ask(nowMs));
         sweep.onTick();
         door.readWaiting();
     }
@@ -304,9 +306,9 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
         private long configVersion;
 
-        LinkGroup(SiteSet members, LaneSettings settings, Loop catalogs) {
+        LinkGroup(SiteSet members, LaneSettings settings, ControllerPort port, Loop catalogs) {
             this.members = members;
-            controllers = new Controllers(platform.network(), loop, catalogs, clock, settings::route, this);
+            controllers = new Controllers(port, catalogs, clock, members, settings::route, this);
         }
 
         @Override
@@ -344,6 +346,11 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         @Override
         public void onRoutesChanged() {
             guarded.forEach(each -> each.run(AgentSite::wake));
+        }
+
+        @Override
+        public boolean onlyStandsBy() {
+            return guarded.stream().allMatch(each -> each.site().standsByALivingOwner());
         }
 
         @Override

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import tv.tiercast.controller.format.Formats;
 import tv.tiercast.controller.format.ImagePieces;
 import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.link.CommitRounds;
+import tv.tiercast.controller.link.AgentOutbox;
 import tv.tiercast.controller.link.HostedShard;
 import tv.tiercast.controller.link.ShardInbox;
 import tv.tiercast.controller.node.Counter;
@@ -60,6 +62,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     private final Watcher watcher;
     private final QueryDesk queries;
     private final ShardInbox inbox;
+    private final OwnerRollCall rollCall;
     private final Loop.Timer ticker;
     private final RecentLongest turnTimes = new RecentLongest();
     private final EarlyWrites earlyWrites = new EarlyWrites();
@@ -74,15 +77,21 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         this.replica = replica;
         this.node = node;
         this.watcher = watcher;
-        this.post = new ShardPost(replica, node, this::endTurn);
+        this.post = new ShardPost(replica, node, new AgentOutbox(this::presence), this::endTurn);
         this.sites = new ShardSites(replica.shard(), post);
         this.queries = new QueryDesk(replica.loop(), handler, sites, post, () -> leadership);
         this.inbox = new ShardInbox(replica.loop(), rounds, this::onAgentMessages, node.counters());
+        this.rollCall = new OwnerRollCall(replica.shard(), sites, post);
 
         this.presence = ShardPresence.newBuilder().setShard(replica.shard()).build();
         this.tickedMs = replica.loop().nowMs();
         // A tick visits every site. With unequal periods, those of shards that share a thread seldom fall together.
         this.ticker = replica.loop().every(TICK_MS - replica.shard() % 12, MILLISECONDS, this::tick);
+    }
+
+    @Override
+    public int number() {
+        return replica.shard();
     }
 
     @Override
@@ -115,6 +124,23 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
                 endTurn();
             }
         });
+    }
+
+    @Override
+    public void repeatRevisions(AgentLink link, Collection<Integer> ids) {
+        post.after(0, () -> {
+            for (int id : ids) {
+                StoredSite site = removed ? null : sites.find(id);
+                if (site != null) {
+                    site.repeatRevision(link);
+                }
+            }
+        });
+    }
+
+    @Override
+    public boolean lacksClients() {
+        return rollCall.lacksLinks();
     }
 
     @Override
@@ -179,7 +205,6 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
                 .setTerm(replica.term())
                 .setServed(replica.served());
         presence = (replica.leader() == Replica.NOBODY ? next : next.setLeader(replica.leader())).build();
-        watcher.onPresenceChanged(replica.shard());
         if (leadership != null && !isCurrent(leadership)) {
             stopLeading();
         }
@@ -192,6 +217,10 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             tick();
             earlyWrites.drain(post.nowMs(), this::onSiteMessage);
             endTurn();
+        }
+        // Agents ask for all else. Thousands would repeat their work for each word of an election.
+        if (leadership != null) {
+            watcher.onPresenceChanged(replica.shard());
         }
     }
 
@@ -210,6 +239,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             case DECLARE -> onDeclare(from, message.getDeclare());
             case QUERY -> onQuery(from, message.getQuery());
             case PASSED_ON -> onSiteMessage(new MessageOrigin(null, from), message.getPassedOn());
+            case HEARD_OWNERS -> rollCall.onHeard(message.getHeardOwners());
             case PASS_BACK -> {
                 StoredSite site = sites.find(message.getPassBack().getSite());
                 if (site != null) {
@@ -307,6 +337,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             }
             consider(site);
         }
+        rollCall.tick();
         gauges = ShardGauges.of(leadership != null, sites.all());
         node.chronicler().onTick(sites, node.clock().likeliestMs(), post.hasQuorum(), leadership != null);
         endTurn();

@@ -57,7 +57,7 @@ final class WriteTurns {
     /** When an entry is due for what is not urgent; {@link Long#MAX_VALUE} if none is. */
     long dueAtNanos(boolean evenIfEmpty) {
         return Math.min(
-                waits(Haste.ON_THE_BEAT) || evenIfEmpty ? routineAtNanos : Long.MAX_VALUE,
+                waits(Haste.ROUTINE) || evenIfEmpty ? routineAtNanos : Long.MAX_VALUE,
                 waits(Haste.CUT_OPENING) || waits(Haste.OPENING) ? openingsAtNanos : Long.MAX_VALUE);
     }
 
@@ -75,8 +75,8 @@ final class WriteTurns {
                         : (Math.floorDiv(nowNanos, OPENING_NANOS) + Math.max(1, batch.bytes / OPENING_BYTES))
                                 * OPENING_NANOS;
             }
-            batch.fill(Haste.ON_THE_BEAT, ENTRY_BYTES);
-            routineAtNanos = waits(Haste.ON_THE_BEAT) ? nowNanos : nowNanos + ROUTINE_NANOS;
+            batch.fill(Haste.ROUTINE, ENTRY_BYTES);
+            routineAtNanos = waits(Haste.ROUTINE) ? nowNanos : nowNanos + ROUTINE_NANOS;
         }
         return batch;
     }

@@ -5,6 +5,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,8 +56,8 @@ final class Tls {
         return revocation.isSignedByOneOf(credentials.material().authorities());
     }
 
-    SslHandler server(ByteBufAllocator allocator) {
-        return current().server().newHandler(allocator);
+    SslHandler server(ByteBufAllocator allocator, Executor cryptography) {
+        return current().server().newHandler(allocator, cryptography);
     }
 
     /** It reads the key files, and takes a tenth of a second if they are new, so no loop may call it. */

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -8,66 +9,35 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.SiteWorld;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.ShardPresence;
-import tv.tiercast.runtime.DatagramPort;
 
-/** How a lane reaches one shard: its replicas, the way to its leader, and whether it is served at all. */
+/** How a lane reaches one shard: its replicas, the way to its leader, and how long that takes. */
 public final class ShardRoute {
-    /** Replicas that speak but have no leader get this long to elect one. The promise is to notice within 2 s. */
-    private static final long UNSERVED_CUT_OFF_MS = SiteProtocol.CUT_OFF_MS - 2 * SiteProtocol.UNHEARD_MS;
-    /** Long enough for every link to lose a segment, and then its first repeat. */
-    private static final long SILENT_CUT_OFF_MS = 750;
-
-    /** Silence is measured against the others, so our own pause blames nobody. */
-    private static final long UNHEARD_AFTER_MS = SiteProtocol.UNHEARD_MS;
-
     /** What is left of a measurement's 5 s when it is planned with, less a margin for the way here. */
     private static final long SPARE_MS = 450;
     /** Surveyed further ahead, a viewer that reports every second is at times left with a lone report. */
     private static final long HARMLESS_AHEAD_MS = 1_400;
 
-    private static final long SILENCE_MS = SiteProtocol.LEASE_MS;
+    /** A follower's way is worth its extra hop if the leader's takes this much more than twice as long. */
+    private static final long DETOUR_MS = 100;
 
-    /** Time to read what has piled up during a silence. */
-    private static final long BACKLOG_MS = 250;
-
-    /** A presence is overdue. Probes then go at every tick, so that one gets through before anyone blames this agent. */
-    private static final long OVERDUE_MS = SiteProtocol.PRESENCE_MS * 11 / 10;
-
-    private static final long EAGER_PROBES_UNTIL_MS = SiteProtocol.UNHEARD_MS;
-    private static final long RENEW_AFTER_MS = SiteProtocol.LEASE_MS / 2;
-
-    private static final long RENEW_EVERY_MS = 30;
-
-    private static final long NEVER = Long.MAX_VALUE;
-    /** Within the 2 s in which a cut-off must be noticed, and longer than any round trip that a site can work with. */
-    private static final long LONGEST_UNPROVED_MS = SiteProtocol.CUT_OFF_MS - SiteProtocol.UNHEARD_MS;
-
-    private static final long FIRST_HEDGE_MS = 50;
-    private static final long LONGEST_FIRST_HEDGE_MS = 500;
+    private static final long SHARED_QUESTION_MS = 20;
 
     /** The way to the leader. Any change to it may have lost messages in either direction. */
     public record Route(ControllerLink link, boolean relay, long connection, long term, int leader) {}
 
-    private final int number;
+    final int number;
     private List<ControllerLink> replicas = List.of();
-    private List<ControllerLink> relays = List.of();
     private @Nullable Route route;
 
-    private long servedMs;
-    private long heardMs = NEVER;
-    private long datagramMs;
-    private long lastWordMs;
-    private long stallEndedMs;
-    private long silenceEndedMs;
-    private double usualWaitMs;
+    private final ShardContact contact;
 
-    // The last time for which no replica's presence was read, beyond the usual gap.
-    private long lullMs;
-    private long lullEndedMs;
-
-    ShardRoute(int number, long servedMs) {
+    ShardRoute(int number, ShardContact contact) {
         this.number = number;
-        this.servedMs = servedMs;
+        this.contact = contact;
+    }
+
+    public ShardContact contact() {
+        return contact;
     }
 
     public List<ControllerLink> replicas() {
@@ -81,7 +51,21 @@ public final class ShardRoute {
 
     /** A replica other than the leader, a different one for each attempt; null if none is in reach. */
     public @Nullable ControllerLink relay(int attempt) {
+        List<ControllerLink> heard = heardReplicas();
+        List<ControllerLink> relays = bestFirst(heard, route == null ? 0 : route.term());
+        relays.removeIf(link -> route != null && !route.relay() && route.link().equals(link));
         return relays.isEmpty() ? null : relays.get(Math.floorMod(attempt, relays.size()));
+    }
+
+    /** A way round a leader that has said nothing since this time; null if it has, or there is none. The leader is asked too. */
+    public @Nullable ControllerLink detour(long sinceMs, int attempt, long nowMs) {
+        if (route == null || route.link().echoes.heardMs() > sinceMs) {
+            return null;
+        }
+        // Behind slow commits silence is usual, and relays would only add to the work.
+        boolean suspect = nowMs - sinceMs <= DETOUR_MS || contact.isSilentAlone(route.link());
+        route.link().askUnlessWithin(SiteProtocol.ASK_MS, nowMs);
+        return suspect ? relay(attempt) : null;
     }
 
     /** False for a leader that others know to have been deposed. */
@@ -95,8 +79,7 @@ public final class ShardRoute {
     }
 
     public boolean cutOff(long nowMs) {
-        boolean lost = heardMs != NEVER && (route == null || nowMs - Math.max(heardMs, datagramMs) > SILENT_CUT_OFF_MS);
-        return lost || nowMs - servedMs > UNSERVED_CUT_OFF_MS;
+        return (contact.lastWordMs() != 0 && route == null) || contact.isLost(nowMs);
     }
 
     /**
@@ -105,35 +88,7 @@ public final class ShardRoute {
      */
     public boolean takesRequests(long nowMs) {
         // After our own pause, frames that waited in the sockets look new. Only an echo shows their age.
-        return route != null && nowMs - servedMs <= UNHEARD_AFTER_MS && !isUnheard(0, nowMs);
-    }
-
-    /** Whether no replica has shown for too long that it reads our link, counting from no earlier than {@code sinceMs}. */
-    public boolean isUnheard(long sinceMs, long nowMs) {
-        long provedMs = 0;
-        for (ControllerLink replica : replicas) {
-            provedMs = Math.max(provedMs, replica.echoes.linkProvedMs());
-        }
-        return provedMs != 0 && nowMs - Math.max(provedMs, sinceMs) > LONGEST_UNPROVED_MS;
-    }
-
-    /** When a replica is last proved to have spoken; long ago if none has. */
-    public long leaseRenewedMs() {
-        long provedMs = 0;
-        for (ControllerLink replica : replicas) {
-            provedMs = Math.max(provedMs, replica.echoes.provedMs());
-        }
-        return provedMs;
-    }
-
-    /** Whether what the replicas say now may have waited through a silence, theirs or our own. */
-    public boolean mayBeReadingBacklog(long nowMs) {
-        return nowMs - heardMs > SILENCE_MS || nowMs - silenceEndedMs < BACKLOG_MS;
-    }
-
-    /** How long to wait for the leader before asking through a relay. It grows on a slow path or a busy cluster. */
-    public long hedgeAfterMs() {
-        return Math.min(LONGEST_FIRST_HEDGE_MS, Math.max(FIRST_HEDGE_MS, (long) (2 * usualWaitMs)));
+        return route != null && !contact.isInDoubt(nowMs) && !contact.isUnheard(0, nowMs);
     }
 
     /**
@@ -157,7 +112,7 @@ public final class ShardRoute {
 
     /** How long a record may take to be stored, there and back. */
     public long storingMs() {
-        return route == null ? 0 : commitMs() + route.link().echoes.roundTripMs();
+        return route == null ? 0 : commitMs() + route.link().echoes.roundTrips().newestMs();
     }
 
     /** See {@link SiteWorld#diskMs}. */
@@ -165,75 +120,65 @@ public final class ShardRoute {
         return route == null || route.link().presence(number).getBusy() ? 0 : commitMs();
     }
 
-    public boolean isAReplicaBusy() {
-        return replicas.stream()
-                .anyMatch(replica ->
-                        replica.link() != null && replica.presence(number).getBusy());
-    }
-
     private long commitMs() {
         return route == null ? 0 : route.link().presence(number).getCommitMs();
     }
 
-    public void answeredAfter(long waitMs) {
-        usualWaitMs += (Math.min(waitMs, LONGEST_FIRST_HEDGE_MS) - usualWaitMs) / 32;
+    /** Puts the questions that are due, and returns when the next is. */
+    long ask(long nowMs) {
+        return contact.ask(firstToAsk(nowMs), nowMs);
     }
 
-    /** When anything last came from a replica, by link or by datagram. */
-    public long lastWordMs() {
-        return lastWordMs;
-    }
-
-    /** When a replica's link last went on after a stall, as one does that loses segments. */
-    long stallEndedMs() {
-        return stallEndedMs;
-    }
-
-    /** Probes the replicas while their links say too little. Call it every few milliseconds. */
-    void probe(DatagramPort port, long nowMs) {
-
-        long quietMs = nowMs - lastWordMs;
-        boolean eager = quietMs >= OVERDUE_MS && quietMs < EAGER_PROBES_UNTIL_MS;
-        if (eager || nowMs - leaseRenewedMs() >= RENEW_AFTER_MS) {
-            for (ControllerLink replica : replicas) {
-                replica.echoes.probe(port, eager ? 1 : RENEW_EVERY_MS, nowMs);
+    /** A question that another of the lane's shards has just put to one of our replicas serves for this one too. */
+    private @Nullable ControllerLink firstToAsk(long nowMs) {
+        for (ControllerLink replica : replicas) {
+            long sinceMs = nowMs - replica.echoes.unansweredSinceMs();
+            if (sinceMs >= 0
+                    && sinceMs <= SHARED_QUESTION_MS
+                    && replica.presence(number).getServed()) {
+                return replica;
             }
         }
+        return route == null ? null : route.link();
     }
 
-    /** Call it when anything has come from a controller. */
-    void listen() {
-        for (ControllerLink replica : replicas) {
-            datagramMs = Math.max(datagramMs, replica.echoes.datagramMs());
-            lastWordMs = Math.max(lastWordMs, Math.max(datagramMs, replica.heardMs()));
-            stallEndedMs = Math.max(stallEndedMs, replica.stallEndedMs);
-        }
-    }
-
-    long servedMs() {
-        return servedMs;
+    /** Whether the route has fallen silent, and should be reviewed though nothing has come. */
+    boolean isBroken() {
+        return route != null && contact.isSilentAlone(route.link());
     }
 
     void setReplicas(List<ControllerLink> links) {
         replicas = List.copyOf(links);
+        contact.setReplicas(replicas);
     }
 
     void heard(ControllerLink from, long nowMs) {
-        if (replicas.contains(from)) {
-            if (nowMs - heardMs > OVERDUE_MS) {
-                lullMs = nowMs - heardMs - SiteProtocol.PRESENCE_MS;
-                lullEndedMs = nowMs;
+        contact.onWord(from, from.presence(number).getServed(), nowMs);
+    }
+
+    /** Whether the route is direct, and nothing speaks against it. That spares nearly all reviews. */
+    private boolean isSettled() {
+        if (route == null || route.relay()) {
+            return false;
+        }
+        ControllerLink leader = route.link();
+        for (ControllerLink replica : replicas) {
+            if (replica.presence(number).getTerm() > route.term()) {
+                return false;
             }
-            silenceEndedMs = nowMs - heardMs > SILENCE_MS ? nowMs : silenceEndedMs;
-            heardMs = nowMs;
         }
-        if (from.presence(number).getServed()) {
-            servedMs = nowMs;
-        }
+        return replicas.contains(leader)
+                && leader.connection() == route.connection()
+                && leader.presence(number).hasLeader()
+                && leader.echoes.roundTrips().usualMs() <= DETOUR_MS
+                && !isBroken();
     }
 
     /** Chooses the route again, and returns whether it changed. */
     boolean review() {
+        if (isSettled()) {
+            return false;
+        }
         List<ControllerLink> heard = heardReplicas();
         ShardPresence newest = ShardPresence.getDefaultInstance();
         for (ControllerLink link : heard) {
@@ -243,16 +188,11 @@ public final class ShardRoute {
             }
         }
         int leader = newest.hasLeader() ? newest.getLeader() : ControllerLink.UNKNOWN;
-        ControllerLink direct =
-                heard.stream().filter(link -> link.id == leader).findFirst().orElse(null);
-        heard.remove(direct);
-        // One that has not heard of the newest term may be the leader that has just failed.
-        long term = newest.getTerm();
-        heard.sort(Comparator.comparing(
-                        (ControllerLink link) -> link.presence(number).getTerm() < term)
-                .thenComparing(link -> !link.presence(number).getServed()));
-        relays = heard;
-        ControllerLink link = direct != null ? direct : relay(0);
+        ControllerLink direct = heard.stream()
+                .filter(each -> each.id == leader && !isFarSlower(each, heard))
+                .findFirst()
+                .orElse(null);
+        ControllerLink link = direct != null ? direct : Iterables.getFirst(bestFirst(heard, newest.getTerm()), null);
         Route next = link == null ? null : new Route(link, direct == null, link.connection(), newest.getTerm(), leader);
         if (Objects.equals(next, route)) {
             return false;
@@ -262,22 +202,37 @@ public final class ShardRoute {
         return true;
     }
 
-    private List<ControllerLink> heardReplicas() {
-        List<ControllerLink> heard = new ArrayList<>(replicas.size());
-        long latestMs = 0;
-        for (ControllerLink link : replicas) {
-            if (link.link() != null && link.id != ControllerLink.UNKNOWN) {
-                heard.add(link);
-                latestMs = Math.max(latestMs, heardButForLullMs(link));
-            }
-        }
-        long sinceMs = latestMs - UNHEARD_AFTER_MS;
-        heard.removeIf(link -> heardButForLullMs(link) < sinceMs);
-        return heard;
+    /** One that has not heard of the newest term may be the leader that has just failed. */
+    private List<ControllerLink> bestFirst(List<ControllerLink> heard, long term) {
+        List<ControllerLink> sorted = new ArrayList<>(heard);
+        sorted.sort(Comparator.comparing(
+                        (ControllerLink link) -> link.presence(number).getTerm() < term)
+                .thenComparing(link -> !link.presence(number).getServed())
+                .thenComparing(link -> isFarSlower(link, heard)));
+        return sorted;
     }
 
-    /** One replica must be the first to speak after a lull. Taking the others for silent would make every site repeat, twice. */
-    private long heardButForLullMs(ControllerLink link) {
-        return link.heardMs() < lullEndedMs ? link.heardMs() + lullMs : link.heardMs();
+    /** One slow or one quick answer does not show that. */
+    private boolean isFarSlower(ControllerLink link, List<ControllerLink> others) {
+        RoundTrips own = link.echoes.roundTrips();
+        for (ControllerLink other : others) {
+            RoundTrips theirs = other.echoes.roundTrips();
+            if (other.presence(number).getServed()
+                    && Math.min(own.usualMs(), own.newestMs())
+                            > DETOUR_MS + 2 * Math.max(theirs.usualMs(), theirs.newestMs())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private List<ControllerLink> heardReplicas() {
+        List<ControllerLink> heard = new ArrayList<>(replicas.size());
+        for (ControllerLink link : replicas) {
+            if (link.isInReach() && !contact.isSilentAlone(link)) {
+                heard.add(link);
+            }
+        }
+        return heard;
     }
 }

@@ -93,7 +93,7 @@ public final class AgentSite implements Standing {
         claimer = new OwnershipClaimer(ownership, ownerDetector, briefings, lane, failure.count() == 0);
         figures = new FigureReports(this, id);
         records = new SiteRecords(this);
-        concerns = new SiteConcerns(id, audience, lane.log());
+        concerns = new SiteConcerns(id, audience, lane.controllers(), lane.log());
         viewerClockId = ViewerClock.id(0, lane.platform().randomLong());
         int slot = (int) (phase * SLOTS);
         surveyAtMs = lane.clock().nowMs() / PERIOD_MS * PERIOD_MS + slot * PERIOD_MS / SLOTS;
@@ -209,7 +209,7 @@ public final class AgentSite implements Standing {
         }
         boolean forwarderDown = lacksForwarder(nowMs);
         if (!lane.clock().catchingUp(nowMs)) {
-            wasCutOff = shard.cutOff(nowMs);
+            wasCutOff = shard.cutOff(nowMs) && (wasCutOff || !shard.contact().awaitsFirstAnswer(nowMs));
             forwarderWasDown = forwarderDown;
         }
         long dueMs = records.work(shard, forwarderDown, nowMs);
@@ -235,8 +235,9 @@ public final class AgentSite implements Standing {
         // The silence of our own stall is no obstacle, but one that was there before the stall stands until it is
         // disproved.
         boolean catchingUp = lane.clock().catchingUp(nowMs);
-        if ((shard().cutOff(nowMs) && (!catchingUp || wasCutOff))
-                || shard().isUnheard(lane.clock().runningSinceMs(nowMs), nowMs)) {
+        if ((shard().cutOff(nowMs)
+                        && (wasCutOff || !(catchingUp || shard().contact().awaitsFirstAnswer(nowMs))))
+                || shard().contact().isUnheard(lane.clock().runningSinceMs(nowMs), nowMs)) {
             return Reason.CUT_OFF;
         }
         return lacksForwarder(nowMs) && (!catchingUp || forwarderWasDown) ? Reason.FORWARDER_DOWN : null;
@@ -256,6 +257,10 @@ public final class AgentSite implements Standing {
     public boolean knowsOnlyOfALaterEpoch() {
         return !ownership.owned()
                 && ownership.highestEpoch() > delivered().owner().getEpoch();
+    }
+
+    public boolean standsByALivingOwner() {
+        return !ownership.owned() && ownerDetector.ownerIsAlive();
     }
 
     public boolean mayHaveASuccessor() {
@@ -365,7 +370,7 @@ public final class AgentSite implements Standing {
     }
 
     public long controllersLastWordMs() {
-        return shard().lastWordMs();
+        return shard().contact().lastWordMs();
     }
 
     ShardRoute shard() {

@@ -132,7 +132,7 @@ final class SiteRecords {
             site.observe(message.getGranted());
         }
         if (message.hasReceipt()) {
-            take(message.getReceipt(), from, nowMs);
+            take(message.getReceipt(), from);
         }
         if (message.getWantLinkStates() != 0 && site.ownership.owned()) {
             steward.reportDelivery();
@@ -148,8 +148,7 @@ final class SiteRecords {
         }
     }
 
-    private void take(SiteReceipt receipt, ControllerLink from, long nowMs) {
-        courier.onReceipt(nowMs);
+    private void take(SiteReceipt receipt, ControllerLink from) {
         if (receipt.getBroken() == BrokenRule.UNFIT_STEP || receipt.getBroken() == BrokenRule.HISTORY_LOST) {
             site.lane
                     .log()
@@ -216,7 +215,11 @@ final class SiteRecords {
         site.serveViewers(delivered(), !forwarderDown, nowMs);
         reports.sayHelloIfDue(nowMs);
         takeTurn();
-        cuts.countObstacles(overloaded, site.ownership.owned() || actsForOwner(), nowMs);
+        boolean onDuty = site.ownership.owned() || actsForOwner();
+        cuts.countObstacles(overloaded, onDuty, nowMs);
+        if (overloaded && onDuty && steward.obstacleToCut() == FallbackObstacle.OUT_OF_TOUCH) {
+            shard.contact().hurry(nowMs);
+        }
         tell(nowMs);
         summaryDue |= newPeriod || site.keyring.version() != reportedKeysVersion;
         boolean owesSummary = summaryDue && site.ownership.owned();
