@@ -1,12 +1,12 @@
 package tv.tiercast.agent;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.protocol.viewer.Answer;
 
 /** Ten requests are unanswered, and came 3 ms apart. */
@@ -49,8 +49,11 @@ class LongTailTest extends SiteThatPlans {
         rig.run(1_000);
 
         assertThat(askers).allMatch(asker -> !asker.session.busy());
-        assertThat(controllers.appends)
-                .filteredOn(append -> append.getStepsCount() > 0)
+        // Any datagram may have earlier steps too.
+        assertThat(controllers.appends.stream()
+                        .filter(append -> append.getStepsCount() > 0)
+                        .map(append -> append.getSteps(append.getStepsCount() - 1))
+                        .distinct())
                 .hasSize(appends);
     }
 
