@@ -108,6 +108,7 @@ class LostHistoryTest {
 
         away.heal();
         cluster.await("the budget", () -> agent.ledger.budgetKbps() == 700_000);
+        cluster.run(20); // the query would race with the agent's word that it has delivered the opening
         assertThat(cluster.ledger(0, 0).size()).isEqualTo(11);
     }
 

@@ -139,9 +139,7 @@ public final class WriteQueue {
         }
         Haste haste = opens
                 ? hasteOf(steps.get(0))
-                : changesBudget || !log.keeper().isInForce(append.getSavedRevision())
-                        ? Haste.AT_ONCE
-                        : Haste.ROUTINE;
+                : changesBudget || !log.keeper().isInForce(append.getSavedRevision()) ? Haste.AT_ONCE : Haste.ROUTINE;
         if (!add(SiteWrite.newBuilder().setAppend(append), haste, rows)) {
             openings.refund(opens ? SIXTIETHS : 0);
         } else if (!steps.isEmpty()) {
