@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.operator.Chronicler;
+import tv.tiercast.history.ask.InquiryExchange;
 import tv.tiercast.history.feed.wire.FeedNote;
 import tv.tiercast.history.feed.wire.NoteBatch;
 import tv.tiercast.history.feed.wire.RecorderDuties;
@@ -41,6 +42,7 @@ public final class RecorderKeeper implements AutoCloseable {
     private static final int STUCK_AFTER_S = 120;
 
     private static final int BEHIND_AFTER_S = 60;
+    private static final int STALLED_AFTER_S = 5;
     private static final Duration CLOSING = Duration.ofSeconds(5);
     private static final String DOWN = "its history's process is down";
 
@@ -65,9 +67,15 @@ public final class RecorderKeeper implements AutoCloseable {
                     silentS.set(0);
                     readS = reply.getProgress().getDuties();
                     keepsFromMs = reply.getProgress().getKeepsFromMs();
-                    failure = "";
+                    String cause = reply.getProgress().getWriteFailure();
+                    failure = cause.isEmpty() ? "" : "its history cannot be written: " + cause;
                 }
             }
+        }
+
+        /** One that has yet to say anything may only be slow to start. */
+        boolean hasStalled() {
+            return readS > 0 && silentS.get() > STALLED_AFTER_S;
         }
 
         long behindS() {
@@ -86,13 +94,13 @@ public final class RecorderKeeper implements AutoCloseable {
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread feeder = new Thread(this::keepRecording, "history-feed");
 
-    /** Null between a recorder's end and the next one's start. */
+    /** Null before the first recorder, and between one's end and the next one's start. */
     private volatile @Nullable Run run;
 
     private volatile String failure = "";
     private volatile long keepsFromMs;
 
-    /** Starts the first recorder. The {@code sender} carries messages to controllers' histories. */
+    /** The {@code sender} carries messages to controllers' histories. */
     public RecorderKeeper(
             Recording.Starter starter,
             Supplier<RecorderTerms> terms,
@@ -102,7 +110,11 @@ public final class RecorderKeeper implements AutoCloseable {
         this.terms = terms;
         this.spoolBytes = spoolBytes;
         this.inquiries = new RelayedInquiries(sender);
-        this.run = new Run(false);
+    }
+
+    /** Starts the first recorder. Sites that have changed before are copied to it. */
+    public void begin() {
+        run = new Run(false);
         feeder.setDaemon(true);
         feeder.start();
     }
@@ -119,7 +131,9 @@ public final class RecorderKeeper implements AutoCloseable {
         RelayedMessage.Builder relayed =
                 RelayedMessage.newBuilder().setController(from).setMessage(message.toByteString());
         Run now = run;
-        if (now != null
+        if (now != null && message.getInquiry().getImpatient() && now.hasStalled()) {
+            inquiries.fail(from, message.getCall(), InquiryExchange.TOO_LATE);
+        } else if (now != null
                 && room
                 && now.behindS() < BEHIND_AFTER_S
                 && now.spool.offer(FeedNote.newBuilder().setRelayed(relayed))) {
