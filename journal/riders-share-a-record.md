@@ -49,7 +49,8 @@ The case judges without the allowance for faults, so it passes only if storing h
 | The same, and nothing is planned behind a record that has grown too old | 3, 5, 6, 7 |
 
 The last row was meant as the cure, since all such records are doomed. It let seed 2, the test's own, pass, and was worse on the whole, so it was dropped.
-**The test passes on the code that landed, by the same chance as before.** We changed neither it nor the checker. Only quicker storing can mend the cause.
+While other work changed how records are sent and committed, seed 2 passed twice, failed three times, and then passed again. In the last failure the controllers stored nothing of that site for over 4 s.
+**The test passes on the code that landed, by the same chance as before.** We changed neither it nor the checker for this. Only quicker storing can mend the cause.
 
 ## Returning claimants
 

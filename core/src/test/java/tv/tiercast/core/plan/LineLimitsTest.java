@@ -1,10 +1,10 @@
 package tv.tiercast.core.plan;
 
-import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
 import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
+import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
