@@ -22,6 +22,11 @@ class BoxesIT {
         assertThat(run(home, "ports.py")).contains("never lost its group", "once that is allowed");
     }
 
+    @Test
+    void aScrambledChannelIsDescrambledThroughEveryKindOfMove(@TempDir Path home) throws Exception {
+        assertThat(run(home, "pay_tv.py")).contains("payloads are the head-end's", "the relay's death");
+    }
+
     /** What a script in {@code tools/boxes} prints. It must succeed. */
     static String run(Path home, String script, String... arguments) throws Exception {
         String program =

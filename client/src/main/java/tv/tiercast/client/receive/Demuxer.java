@@ -6,10 +6,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.receive.StreamPiece.ClockReading;
 import tv.tiercast.client.receive.StreamPiece.Cue;
@@ -46,9 +48,12 @@ final class Demuxer implements PieceSource {
     /** Readings that came inside the lead's unfinished frame. Ahead of it, they would make it look late. */
     private final Deque<ClockReading> heldClocks = new ArrayDeque<>();
 
+    private final Scrambling scrambling = new Scrambling();
+    private final ScrambledTracks scrambled = new ScrambledTracks(this::giveScrambled);
+    private final Consumer<byte[]> believed = this::onBelieved;
+
     private @Nullable TsProgram program;
     private @Nullable ClockReading lastClock;
-    private boolean scrambled;
     private long heardMs;
 
     Demuxer(long nowMs) {
@@ -58,6 +63,7 @@ final class Demuxer implements PieceSource {
 
     void onDatagram(byte[] data, int length, long nowMs) {
         heardMs = nowMs;
+        scrambled.tend(nowMs);
         reader.onDatagram(data, length, nowMs);
     }
 
@@ -75,6 +81,7 @@ final class Demuxer implements PieceSource {
     public void flush() {
         reader.flush();
         framesByPid.values().forEach(FrameAssembler::flush);
+        scrambled.flush();
     }
 
     /** Call at the end of a file, whose last frames are whole. */
@@ -87,7 +94,9 @@ final class Demuxer implements PieceSource {
         if (program == null) {
             return early.isEmpty() ? "it is not MPEG-TS" : "its tables list no program that it carries";
         }
-        return scrambled ? "it is scrambled" : "it has no key frames";
+        return scrambling.isOn(heardMs) && lastClock == null
+                ? "it is scrambled, and has no clock"
+                : "it has no key frames";
     }
 
     private void onPacket(byte[] data, int at) {
@@ -119,21 +128,25 @@ final class Demuxer implements PieceSource {
                     if (ended != null) {
                         ended.flush();
                     }
+                    scrambled.end(track.pid());
                     cuesByPid.remove(track.pid());
                 }
             }
             releaseClocks(0);
         }
         program = next;
+        scrambling.adopt(next);
     }
 
     private void route(TsProgram known, byte[] data, int at) {
         int pid = TsPackets.pid(data, at);
         FrameAssembler lead = framesByPid.get(known.lead().pid());
         if (pid == known.lead().pid() && TsPackets.hasContent(data, at)) {
-            scrambled = TsPackets.isScrambled(data, at);
             if (lead != null && TsPackets.startsUnit(data, at)) {
                 lead.finish(); // ahead of this packet's clock
+            }
+            if (scrambled.has(pid) && TsPackets.startsUnit(data, at)) {
+                scrambled.finishFrame(pid);
             }
         }
         if (pid == known.clockPid() && TsPackets.clock(data, at) != TsPackets.NO_TIME) {
@@ -141,13 +154,15 @@ final class Demuxer implements PieceSource {
             heldClocks.add(lastClock);
         }
         releaseClocks(lead != null && lead.isInsideFrame() ? HOLD_CLOCK_MS : 0);
-        if (!TsPackets.hasContent(data, at) || TsPackets.isScrambled(data, at)) {
+        if (!TsPackets.hasContent(data, at)) {
             return;
         }
         ProgramTrack track = known.trackOn(pid);
         if (track != null) {
-            onTrackPacket(known, track, data, at);
-        } else if (!finder.hasTablesOn(pid) && !finder.hasTrackOn(pid)) {
+            if (scrambling.admit(data, at, heardMs, believed)) {
+                onTrackPacket(known, track, data, at);
+            }
+        } else if (!TsPackets.isScrambled(data, at) && !finder.hasTablesOn(pid) && !finder.hasTrackOn(pid)) {
             if (TsPackets.startsUnit(data, at)) {
                 looseTables.set(pid, !TsPackets.startsFrame(data, at));
             }
@@ -159,7 +174,15 @@ final class Demuxer implements PieceSource {
 
     private void onTrackPacket(TsProgram known, ProgramTrack track, byte[] data, int at) {
         int pid = track.pid();
-        if (framesByPid.containsKey(pid) || TsPackets.startsFrame(data, at) || track.isVideo() || track.isSound()) {
+        if (scrambled.has(pid) && !scrambling.isOn(heardMs) && TsPackets.startsUnit(data, at)) {
+            scrambled.end(pid);
+        }
+        if (scrambled.has(pid) || (scrambling.isOn(heardMs) && track.type() != ProgramTrack.CUES)) {
+            onScrambledTrack(track, data, at);
+        } else if (framesByPid.containsKey(pid)
+                || TsPackets.startsFrame(data, at)
+                || track.isVideo()
+                || track.isSound()) {
             if (framesByPid.containsKey(pid) || framesByPid.size() < MAX_FRAMED_TRACKS) {
                 framesByPid
                         .computeIfAbsent(
@@ -178,18 +201,50 @@ final class Demuxer implements PieceSource {
         }
     }
 
+    private void onBelieved(byte[] packet) {
+        TsProgram known = Objects.requireNonNull(program);
+        onTrackPacket(known, Objects.requireNonNull(known.trackOn(TsPackets.pid(packet, 0))), packet, 0);
+    }
+
+    private void onScrambledTrack(ProgramTrack track, byte[] data, int at) {
+        FrameAssembler clear = framesByPid.remove(track.pid());
+        if (clear != null) {
+            byte[] begun = clear.takeAsPackets(track.pid());
+            for (int from = 0; from < begun.length; from += TsPackets.BYTES) {
+                scrambled.onPacket(track, begun, from, heardMs);
+            }
+        }
+        scrambled.onPacket(track, data, at, heardMs);
+    }
+
+    private void giveScrambled(int pid, byte[] packets, boolean key, long beganMs, long endedMs) {
+        TsProgram known = Objects.requireNonNull(program);
+        pieces.add(new MediaFrame(
+                known,
+                Objects.requireNonNull(known.trackOn(pid)),
+                packets,
+                key,
+                new MediaFrame.Arrival(beganMs, endedMs, clockAt(endedMs)),
+                key && pid == known.lead().pid() ? scrambling.keyMessages() : List.of()));
+    }
+
+    private long clockAt(long atMs) {
+        return lastClock == null
+                ? TsPackets.NO_TIME
+                : MediaFrame.wrapped(lastClock.ticks() + (atMs - lastClock.arrivedMs()) * MediaFrame.TICKS_PER_MS);
+    }
+
     private void give(int pid, byte[] bytes, boolean marked, long beganMs) {
         TsProgram known = Objects.requireNonNull(program);
-        long clockTicks = lastClock == null
-                ? TsPackets.NO_TIME
-                : MediaFrame.wrapped(lastClock.ticks() + (heardMs - lastClock.arrivedMs()) * MediaFrame.TICKS_PER_MS);
-        MediaFrame.Arrival arrival = new MediaFrame.Arrival(beganMs, heardMs, clockTicks);
+        MediaFrame.Arrival arrival = new MediaFrame.Arrival(beganMs, heardMs, clockAt(heardMs));
         pieces.add(new MediaFrame(known, Objects.requireNonNull(known.trackOn(pid)), bytes, marked, arrival));
     }
 
     private void passOn(TsProgram known, byte[] data, int at) {
         byte[] packet = Arrays.copyOfRange(data, at, at + TsPackets.BYTES);
-        pieces.add(new Opaque(known, TsPackets.pid(data, at), packet, heardMs));
+        Opaque piece = new Opaque(known, TsPackets.pid(data, at), packet, heardMs);
+        scrambling.onOpaque(piece);
+        pieces.add(piece);
     }
 
     private void releaseClocks(long leastAgeMs) {

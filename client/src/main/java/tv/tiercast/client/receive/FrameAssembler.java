@@ -64,6 +64,16 @@ final class FrameAssembler {
         }
     }
 
+    /** Gives up the frame that is open, as packets, since the rest of it is scrambled. */
+    byte[] takeAsPackets(int pid) {
+        OutputUnit.Kind kind = marked ? OutputUnit.Kind.KEY : OutputUnit.Kind.PLAIN;
+        byte[] packets = open
+                ? new Packetizer().packetsOf(new OutputUnit(pid, kind, Arrays.copyOf(bytes, length), null))
+                : new byte[0];
+        open = false;
+        return packets;
+    }
+
     private int statedLength() {
         int stated = !open || length < MediaFrame.PREFIX_BYTES ? 0 : (bytes[4] & 0xFF) << 8 | (bytes[5] & 0xFF);
         return stated == 0 ? Integer.MAX_VALUE : MediaFrame.PREFIX_BYTES + stated;

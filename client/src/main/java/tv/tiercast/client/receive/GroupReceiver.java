@@ -100,7 +100,7 @@ public final class GroupReceiver implements ViewerListener, AutoCloseable {
         return assigned == null ? Measurement.NOTHING : assigned.demuxer.meter.take(nowMs());
     }
 
-    /** Why what arrives of the assigned group gives no picture, if it gives none: such as "it is scrambled". */
+    /** Why what arrives of the assigned group gives no picture, if it gives none: such as "it has no key frames". */
     public synchronized String obstacle() {
         return assigned == null ? "no group is assigned" : assigned.demuxer.obstacle();
     }

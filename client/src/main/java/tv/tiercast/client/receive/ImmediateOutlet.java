@@ -7,6 +7,8 @@ import tv.tiercast.protocol.ts.TsPackets;
 final class ImmediateOutlet implements Outlet {
     private final Packetizer packetizer = new Packetizer();
     private final Consumer<byte[]> sink;
+    private long clock = TsPackets.NO_TIME;
+    private boolean jumps;
 
     ImmediateOutlet(Consumer<byte[]> sink) {
         this.sink = sink;
@@ -14,17 +16,20 @@ final class ImmediateOutlet implements Outlet {
 
     @Override
     public void write(OutputUnit unit) {
-        byte[] packets = new byte[unit.packets() * TsPackets.BYTES];
-        for (int index = 0; index < unit.packets(); index++) {
-            packetizer.write(unit, index, packets, index * TsPackets.BYTES);
-        }
-        sink.accept(packets);
+        sink.accept(packetizer.packetsOf(unit));
     }
 
     @Override
     public void writeClock(int pid, long ticks) {
         byte[] packet = new byte[TsPackets.BYTES];
-        packetizer.writeClock(pid, ticks, false, packet, 0);
+        packetizer.writeClock(pid, ticks, jumps, packet, 0);
+        clock = ticks;
+        jumps = false;
         sink.accept(packet);
+    }
+
+    @Override
+    public void keepSendersTime(long beganTicks, long beganMs) {
+        jumps |= TimeLine.isJump(clock, beganTicks);
     }
 }

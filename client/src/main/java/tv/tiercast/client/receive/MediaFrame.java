@@ -1,10 +1,14 @@
 package tv.tiercast.client.receive;
 
 import java.util.Arrays;
+import java.util.List;
 import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.protocol.ts.VideoSyntax;
 
-/** One whole PES packet: a picture, some sound, or subtitles. Timestamps are ticks of 90 kHz that wrap at 33 bits. */
+/**
+ * One whole PES packet: a picture, some sound, or subtitles. Timestamps are ticks of 90 kHz that wrap at 33 bits. Those of a
+ * scrambled frame cannot be read or changed, so it has guessed ones, which serve only to find splices.
+ */
 final class MediaFrame implements StreamPiece {
     static final long TICKS_PER_MS = 90;
 
@@ -31,6 +35,11 @@ final class MediaFrame implements StreamPiece {
     /** Where its timestamps are: {@link #bytes} itself, or a copy of their start that one output may change. */
     final byte[] header;
 
+    /** If so, {@link #bytes} are transport stream packets, and may be only a part of the frame. */
+    final boolean scrambled;
+    /** What a box needs ahead of a scrambled key frame. */
+    final List<Opaque> keyMessages;
+
     private final TsProgram program;
     private final Arrival arrival;
 
@@ -47,10 +56,39 @@ final class MediaFrame implements StreamPiece {
         this.track = track;
         this.bytes = bytes;
         this.header = bytes;
+        this.scrambled = false;
+        this.keyMessages = List.of();
         this.arrival = arrival;
         VideoSyntax syntax = track.syntax();
         boolean isPicture = track.isVideo() || (bytes[3] & 0xF0) == 0xE0;
         this.key = syntax == null ? marked || !isPicture : syntax.isKeyFrame(bytes, 0, bytes.length, marked);
+    }
+
+    /** A scrambled one. Only its first part has timestamps, and only once the sender's clock is known. */
+    MediaFrame(
+            TsProgram program,
+            ProgramTrack track,
+            byte[] packets,
+            boolean key,
+            Arrival arrival,
+            List<Opaque> keyMessages) {
+        this.program = program;
+        this.track = track;
+        this.bytes = packets;
+        this.header = new byte[DTS_AT];
+        this.scrambled = true;
+        this.keyMessages = keyMessages;
+        this.arrival = arrival;
+        this.key = key;
+        if (TsPackets.startsUnit(packets, 0) && arrival.clockTicks != TsPackets.NO_TIME) {
+            header[6] = (byte) 0x80;
+            header[7] = (byte) 0x80;
+            write(
+                    PTS_AT,
+                    wrapped(arrival.clockTicks
+                            - (arrival.endedMs - arrival.beganMs) * TICKS_PER_MS
+                            + USUAL_AHEAD_TICKS));
+        }
     }
 
     private MediaFrame(MediaFrame original, TsProgram program, ProgramTrack track, Arrival arrival) {
@@ -61,6 +99,8 @@ final class MediaFrame implements StreamPiece {
                 original.header, original.hasDts() ? DTS_AT + STAMP_BYTES : original.hasPts() ? DTS_AT : 0);
         this.arrival = arrival;
         this.key = original.key;
+        this.scrambled = original.scrambled;
+        this.keyMessages = original.keyMessages;
     }
 
     /** A copy that can be restamped, and shares all else. */

@@ -54,6 +54,11 @@ final class Muxer {
         repeatTables();
     }
 
+    /** The next map has a new version whatever it says, at which a box sets its descrambler up again. */
+    void outdateMap() {
+        map.section = new byte[0];
+    }
+
     void repeatTables() {
         writeSection(0, association.section);
         writeSection(OutputPids.MAP_PID, map.section);
@@ -70,9 +75,9 @@ final class Muxer {
         outlet.writeClock(pid, ticks);
     }
 
-    /** Changes only the PID and the counter of a packet that has a payload. */
-    void writePacket(int pid, byte[] packet) {
-        outlet.write(new OutputUnit(pid, OutputUnit.Kind.PACKET, packet, null));
+    /** Changes only the PID and the counters of packets that have a payload. */
+    void writePackets(int pid, byte[] packets) {
+        outlet.write(new OutputUnit(pid, OutputUnit.Kind.PACKETS, packets, null));
     }
 
     void writeUnit(int pid, byte[] unit, boolean key) {

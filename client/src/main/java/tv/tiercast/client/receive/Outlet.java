@@ -20,6 +20,9 @@ interface Outlet {
         return TsPackets.NO_TIME;
     }
 
+    /** What is written from here on cannot be restamped, and began at this reading. The clock jumps to it, if it must. */
+    void keepSendersTime(long beganTicks, long beganMs);
+
     /** The stream's tables name this PID for the clock. */
     default void setClockPid(int pid) {}
 }

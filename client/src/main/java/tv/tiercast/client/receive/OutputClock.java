@@ -44,6 +44,17 @@ final class OutputClock {
         punctualMs = atMs;
     }
 
+    void jumpTo(long ticks, long atMs) {
+        set(ticks, atMs);
+        jumped = true;
+    }
+
+    /** Whether what its sender sent at this reading, and this time, can go out under it without a jump. */
+    boolean reaches(long ticks, long sentMs) {
+        long delayMs = delayMs(ticks, sentMs);
+        return running && delayMs >= -LEAST_DELAY_MS && delayMs <= MOST_DELAY_MS + 2 * LEAST_DELAY_MS;
+    }
+
     long ticksAt(long atMs) {
         return MediaFrame.wrapped(atMs * TICKS_PER_MS + (long) aheadTicks);
     }
@@ -58,8 +69,7 @@ final class OutputClock {
         long delayMs = delayMs(ticks, nowMs);
         punctualMs = delayMs >= 0 || nowMs - followedMs > LATE_FOR_MS ? nowMs : punctualMs;
         if (delayMs > HOPELESS_DELAY_MS || nowMs - punctualMs > LATE_FOR_MS) {
-            set(ticks - LEAST_DELAY_MS * TICKS_PER_MS, nowMs);
-            jumped = true;
+            jumpTo(ticks - LEAST_DELAY_MS * TICKS_PER_MS, nowMs);
             return delayMs > 0;
         }
         long excessMs = delayMs - Longs.constrainToRange(delayMs, LEAST_DELAY_MS / 2, MOST_DELAY_MS);

@@ -62,6 +62,7 @@ final class OutputPids {
         bySentPid.clear();
         List<Meaning> waiting =
                 new ArrayList<>(program.tracks().stream().map(Meaning::new).toList());
+        program.keyPids().forEach(pid -> waiting.add(new Meaning("keys on " + pid, "", pid)));
         for (BiPredicate<Meaning, Meaning> test : testsFor(change)) {
             waiting.removeIf(track -> takeOver(track, test));
         }

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ts.TsPackets;
 
 /**
- * A frame, a section or a single packet on its way out. Many outputs may share its bytes.
+ * A frame, a section or some packets on their way out. Many outputs may share its bytes.
  *
  * @param header a copy of a frame's first bytes, whose timestamps replace the frame's own
  */
@@ -16,8 +16,8 @@ record OutputUnit(int pid, Kind kind, byte[] bytes, byte @Nullable [] header) {
         PLAIN,
         /** Its first packet has the random access indicator. */
         KEY,
-        /** It is a packet already, and has a payload. */
-        PACKET
+        /** It is in packets already, each with a payload. */
+        PACKETS
     }
 
     static int packetsFor(int bytes) {
@@ -25,7 +25,7 @@ record OutputUnit(int pid, Kind kind, byte[] bytes, byte @Nullable [] header) {
     }
 
     int packets() {
-        return kind == Kind.PACKET ? 1 : packetsFor(markBytes() + bytes.length);
+        return kind == Kind.PACKETS ? bytes.length / TsPackets.BYTES : packetsFor(markBytes() + bytes.length);
     }
 
     /** What the first packet's adaptation field needs at least. */

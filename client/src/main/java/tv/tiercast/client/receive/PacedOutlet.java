@@ -79,11 +79,22 @@ final class PacedOutlet implements Outlet {
     public long earliestTicks(long beganMs) {
         long earliestMs = Math.max(nowMs, beganMs + OutputClock.LEAST_DELAY_MS);
         if (!clock.isRunning()) {
-            startMs = earliestMs;
-            clockDueMs = earliestMs;
+            startAt(earliestMs);
             return NO_TIME;
         }
         return clock.ticksAt(earliestMs);
+    }
+
+    @Override
+    public void keepSendersTime(long beganTicks, long beganMs) {
+        long earliestMs = Math.max(nowMs, beganMs + OutputClock.LEAST_DELAY_MS);
+        if (!clock.isRunning()) {
+            startAt(earliestMs);
+        } else if (!clock.reaches(beganTicks, beganMs)) {
+            startAt(earliestMs);
+            clock.jumpTo(beganTicks, earliestMs);
+            dropQueues();
+        }
     }
 
     @Override
@@ -92,7 +103,7 @@ final class PacedOutlet implements Outlet {
             clock.set(fromTicks, startMs);
         }
         if (unit.pid() == clockPid && clock.follow(untilTicks, nowMs)) {
-            queues.replaceAll(queue -> new PidQueue(queue.pid));
+            dropQueues();
         }
         PidQueue queue = queueOf(unit.pid());
         long plannedFromMs = clock.timeOf(fromTicks, nowMs);
@@ -136,6 +147,15 @@ final class PacedOutlet implements Outlet {
             queue.sentOfFirst = 0;
         }
         return at;
+    }
+
+    private void startAt(long atMs) {
+        startMs = atMs;
+        clockDueMs = atMs;
+    }
+
+    private void dropQueues() {
+        queues.replaceAll(queue -> new PidQueue(queue.pid));
     }
 
     private PidQueue queueOf(int pid) {

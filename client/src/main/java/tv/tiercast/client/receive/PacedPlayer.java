@@ -19,6 +19,7 @@ public final class PacedPlayer {
     private final Playout playout = new Playout(outlet);
     private final Splicer splicer = new Splicer(playout);
     private final int channel;
+    private boolean resumes;
 
     public PacedPlayer(int channel) {
         this.channel = channel;
@@ -29,6 +30,7 @@ public final class PacedPlayer {
         this(channel);
         outlet.clock.set(position.getClockAheadTicks() + nowMs * TICKS_PER_MS, nowMs);
         playout.resume(position, channel);
+        resumes = true;
     }
 
     /** Leaves the pictures out of a program that has sound. Call it before anything is taken. */
@@ -51,6 +53,14 @@ public final class PacedPlayer {
      */
     public void play(TierCache tier, long assignedMs, long nowMs) {
         outlet.setTime(nowMs);
+        MediaFrame newest = tier.newestLead();
+        if (splicer.playing() == null
+                && newest != null
+                && newest.scrambled
+                && outlet.clock.reaches(newest.beganTicks(), newest.beganMs())) {
+            rejoin(tier, outlet.clock.timeOf(newest.beganTicks(), nowMs) - newest.beganMs(), nowMs);
+            return;
+        }
         TierCache.Cursor next;
         if (splicer.playing() instanceof TierCache.Cursor playing) {
             next = playing.tier().equals(tier) ? playing : tier.readFrom(this::isNextKey);
@@ -61,6 +71,17 @@ public final class PacedPlayer {
         splicer.switchTo(
                 next != null ? next : tier.readAll(piece -> piece.beganMs() >= assignedMs || isNextKey(piece)),
                 channel);
+    }
+
+    /** A scrambled tier cannot be shifted. So that the clock need not jump, it goes on at the delay that it had. */
+    private void rejoin(TierCache tier, long delayMs, long nowMs) {
+        long fromMs = nowMs + outlet.backlogMs() - delayMs;
+        TierCache.Cursor due = tier.readAll(piece -> piece.beganMs() >= fromMs);
+        if (resumes) {
+            splicer.goOnWith(due, channel);
+        } else {
+            splicer.switchTo(due, channel);
+        }
     }
 
     /** Plays on what it plays, but goes over to no other tier. */
@@ -75,6 +96,7 @@ public final class PacedPlayer {
      */
     public void showSlate(Slate slate, @Nullable TsProgram likely, long nowMs) {
         outlet.setTime(nowMs);
+        resumes = false;
         splicer.showSlate(slate, likely, nowMs + outlet.backlogMs() - LEAST_DELAY_MS);
     }
 

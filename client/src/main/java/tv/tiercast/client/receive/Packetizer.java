@@ -17,13 +17,21 @@ final class Packetizer {
 
     private final byte[] continuity = new byte[TsPackets.NULL_PID + 1];
 
+    byte[] packetsOf(OutputUnit unit) {
+        byte[] packets = new byte[unit.packets() * TsPackets.BYTES];
+        for (int index = 0; index < unit.packets(); index++) {
+            write(unit, index, packets, index * TsPackets.BYTES);
+        }
+        return packets;
+    }
+
     /** Writes one of a unit's packets. Those of one PID must be written in the order in which they are sent. */
     void write(OutputUnit unit, int index, byte[] into, int at) {
         byte[] bytes = unit.bytes();
         int count = continuity[unit.pid()]++ & 0xF;
-        if (unit.kind() == OutputUnit.Kind.PACKET) {
-            System.arraycopy(bytes, 0, into, at, TsPackets.BYTES);
-            writeHeader((bytes[1] & 0xE0) << 8 | unit.pid(), (bytes[3] & 0xF0) | count, into, at);
+        if (unit.kind() == OutputUnit.Kind.PACKETS) {
+            System.arraycopy(bytes, index * TsPackets.BYTES, into, at, TsPackets.BYTES);
+            writeHeader((into[at + 1] & 0xE0) << 8 | unit.pid(), (into[at + 3] & 0xF0) | count, into, at);
             return;
         }
         boolean first = index == 0;

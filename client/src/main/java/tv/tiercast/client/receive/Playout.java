@@ -20,6 +20,7 @@ final class Playout {
     private final Muxer muxer;
     private final TimeLine time = new TimeLine();
     private final OutputPids pids = new OutputPids();
+    private final KeyMessages keyMessages = new KeyMessages();
     private @Nullable TsProgram program;
     private @Nullable TsProgram lastProgram;
     private Change nextChange = Change.CHANNEL;
@@ -100,6 +101,7 @@ final class Playout {
         nextChange = itsChannel == channel ? Change.TIER : Change.CHANNEL;
         channel = itsChannel;
         program = null;
+        keyMessages.onMove();
         enterAt(key);
     }
 
@@ -124,11 +126,15 @@ final class Playout {
             }
         } else if (piece instanceof Cue cue) {
             muxer.writeSection(pids.of(cue.pid()), cue.shifted(time.shift()));
+        } else if (piece instanceof Opaque opaque && keyMessages.includes(opaque)) {
+            if (entry == null || entry.keyMessages.isEmpty()) {
+                playKeyMessage(opaque);
+            }
         } else if (piece instanceof Opaque opaque && pids.of(opaque.pid()) >= 0) {
             if (information.mustRename(opaque)) {
                 information.rename(opaque).forEach(section -> muxer.writeSection(pids.of(opaque.pid()), section));
             } else {
-                muxer.writePacket(pids.of(opaque.pid()), opaque.packet());
+                muxer.writePackets(pids.of(opaque.pid()), opaque.packet());
             }
         }
     }
@@ -147,10 +153,23 @@ final class Playout {
                 && next.lead().isVideo();
         program = next;
         lastProgram = next;
+        keyMessages.adopt(next);
+        describe(next);
+    }
+
+    private void describe(TsProgram next) {
         TsProgram written = prefersSoundAlone ? next.withoutPictures() : next;
         omitsPictures = !written.hasPictures();
         outlet.setClockPid(pids.of(written.lead().pid()));
         muxer.describe(streamId, programNumber, written.mapBody(pids::of));
+    }
+
+    private void playKeyMessage(Opaque message) {
+        if (keyMessages.wouldBeMissed(message)) {
+            muxer.outdateMap();
+            describe(requireNonNull(program));
+        }
+        muxer.writePackets(pids.of(message.pid()), message.packet());
     }
 
     private void playFrame(MediaFrame frame) {
@@ -160,19 +179,30 @@ final class Playout {
         }
         if (frame.leads() && time.jumpsAt(frame)) {
             enterAt(frame);
+            setSpan(frame.beganMs());
+            if (frame.scrambled) {
+                muxer.repeatTables(); // those that waited may have gone with the old clock
+            }
         }
         if (frame.leads()) {
             followSender(frame);
         }
-        byte[] bytes = entry != null && frame.leads() ? unlinked(frame) : frame.bytes;
+        if (entry != null && frame.leads()) {
+            frame.keyMessages.forEach(this::playKeyMessage);
+        }
+        byte[] bytes = entry != null && frame.leads() && !frame.scrambled ? unlinked(frame) : frame.bytes;
         entry = frame.leads() ? null : entry;
         int pid = pids.of(frame.track.pid());
         if ((!frame.hasPts() || time.place(frame, pid)) && !(omitsPictures && frame.track.isVideo())) {
             soundMs = frame.track.isSound() ? frame.arrivedMs() : soundMs;
             boolean renumbered = frame.isOfLead() && frame.track.syntax() == VideoSyntax.H264;
             outlet.setSpan(ticksAt(frame.beganMs()), ticksAt(frame.arrivedMs()));
-            muxer.writeFrame(
-                    pid, restart != null && renumbered ? restart.rewrite(bytes) : bytes, frame.key, frame.header);
+            if (frame.scrambled) {
+                muxer.writePackets(pid, bytes);
+            } else {
+                muxer.writeFrame(
+                        pid, restart != null && renumbered ? restart.rewrite(bytes) : bytes, frame.key, frame.header);
+            }
         }
     }
 
@@ -198,11 +228,14 @@ final class Playout {
     }
 
     private void enterAt(MediaFrame first) {
+        if (first.scrambled) {
+            outlet.keepSendersTime(first.beganTicks(), first.beganMs());
+        }
         time.enterAt(first, outlet.earliestTicks(first.beganMs()));
         followSender(first);
         entry = first;
         VideoSyntax syntax = first.track.syntax();
-        restart = hasEntered && syntax == VideoSyntax.H264 ? new H264Restart() : null;
+        restart = hasEntered && !first.scrambled && syntax == VideoSyntax.H264 ? new H264Restart() : null;
         hasEntered = true;
     }
 }

@@ -49,7 +49,7 @@ final class ProgramFinder {
         if (TsPackets.hasContent(data, at)) {
             filledPids.set(pid);
         }
-        if (TsPackets.startsFrame(data, at)) {
+        if (TsPackets.startsFrame(data, at) || TsPackets.isScrambled(data, at)) {
             framedPids.set(pid);
         }
         Sections sections = sectionsByPid.get(pid);

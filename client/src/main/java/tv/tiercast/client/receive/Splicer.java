@@ -24,6 +24,7 @@ final class Splicer {
     private @Nullable PieceSource awaited;
     private @Nullable SlateRun slate;
     private int awaitedChannel;
+    private boolean entersAnywhere;
 
     Splicer(Consumer<byte[]> sink) {
         this(new Playout(new ImmediateOutlet(sink)));
@@ -36,7 +37,14 @@ final class Splicer {
     /** Goes over to this group at its next key frame; to none, if null. Naming the present group calls a switch off. */
     void switchTo(@Nullable PieceSource next, int channel) {
         awaitedChannel = channel;
+        entersAnywhere = false;
         awaited = Objects.equals(next, playing) ? null : next;
+    }
+
+    /** Goes over at any picture, since the player has had the group's earlier ones from another sender. */
+    void goOnWith(PieceSource next, int channel) {
+        switchTo(next, channel);
+        entersAnywhere = true;
     }
 
     /** No more will come of this group. If it is the one that is playing, what is left of it is played. */
@@ -112,7 +120,7 @@ final class Splicer {
     private boolean playUpTo(@Nullable MediaFrame key, Deque<StreamPiece> pieces, long nowMs) {
         for (; !pieces.isEmpty(); playout.play(pieces.remove())) {
             if (pieces.peek() instanceof MediaFrame frame && frame.leads()) {
-                if (key != null && MediaFrame.since(key.pts(), frame.pts()) >= 0) {
+                if (key != null && isReplaced(frame, key)) {
                     return true;
                 }
                 if (key == null && frame.key && nowMs - frame.arrivedMs() < WAIT_MS) {
@@ -123,12 +131,20 @@ final class Splicer {
         return false;
     }
 
+    /** Scrambled pictures' times are only guessed, so there the splice is between two key frames, if the old tier has one near. */
+    private static boolean isReplaced(MediaFrame old, MediaFrame key) {
+        long step = MediaFrame.since(key.pts(), old.pts());
+        return old.scrambled || key.scrambled
+                ? step >= TimeLine.TWINS_TICKS || (old.key && TimeLine.areTwins(old.pts(), key.pts()))
+                : step >= 0;
+    }
+
     /** Drops the pictures before the first key frame, and whatever else is too early to go with it. */
-    private static @Nullable MediaFrame keyFrameOf(Deque<StreamPiece> pieces, long nowMs) {
+    private @Nullable MediaFrame keyFrameOf(Deque<StreamPiece> pieces, long nowMs) {
         for (var each = pieces.iterator(); each.hasNext(); ) {
             StreamPiece piece = each.next();
             if (piece instanceof MediaFrame frame && frame.isOfLead()) {
-                if (frame.leads() && frame.key) {
+                if (frame.leads() && (frame.key || entersAnywhere)) {
                     return frame;
                 }
                 each.remove();

@@ -33,6 +33,7 @@ public final class TierCache {
     private volatile Link oldest = new Link(null);
 
     private volatile Link newest = oldest;
+    private volatile @Nullable MediaFrame newestLead;
     private volatile long heardMs;
     private long countedSecond;
     private int piecesInSecond;
@@ -62,7 +63,7 @@ public final class TierCache {
         return heardMs;
     }
 
-    /** Why it gives no picture, supposing that it gives none: such as "it is scrambled". */
+    /** Why it gives no picture, supposing that it gives none: such as "it has no key frames". */
     public synchronized String obstacle() {
         return demuxer.obstacle();
     }
@@ -71,6 +72,16 @@ public final class TierCache {
     public @Nullable TsProgram program() {
         StreamPiece last = newest.piece;
         return last == null ? null : last.program();
+    }
+
+    public boolean isScrambled() {
+        MediaFrame lead = newestLead;
+        return lead != null && lead.scrambled;
+    }
+
+    @Nullable
+    MediaFrame newestLead() {
+        return newestLead;
     }
 
     /** Reads from the newest picture that passes the test. Null if none does. */
@@ -103,6 +114,9 @@ public final class TierCache {
                 Link link = new Link(piece);
                 newest.next = link;
                 newest = link;
+                if (piece instanceof MediaFrame frame && frame.leads()) {
+                    newestLead = frame;
+                }
             }
         }
     }

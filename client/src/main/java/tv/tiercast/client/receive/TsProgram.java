@@ -7,7 +7,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.ts.TsPackets;
 
 /**
  * What a program map table says.
@@ -20,6 +22,7 @@ public record TsProgram(
         int streamId, int number, int clockPid, ByteBuffer descriptors, List<ProgramTrack> tracks, ProgramTrack lead) {
     static final int ASSOCIATION_TABLE = 0;
     static final int MAP_TABLE = 2;
+    private static final int ACCESS_TAG = 0x09;
 
     /** Null if the map names no track. */
     static @Nullable TsProgram parse(int streamId, byte[] map) {
@@ -76,10 +79,10 @@ public record TsProgram(
     /** The body of a map that has these tracks on other PIDs, and the clock on the lead's. */
     byte[] mapBody(IntUnaryOperator pids) {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
-        body.writeBytes(entry(pids.applyAsInt(lead.pid()), descriptors));
+        body.writeBytes(entry(lead.pid(), descriptors, pids));
         for (ProgramTrack track : tracks) {
             body.write(track.type());
-            body.writeBytes(entry(pids.applyAsInt(track.pid()), track.descriptors()));
+            body.writeBytes(entry(track.pid(), track.descriptors(), pids));
         }
         return body.toByteArray();
     }
@@ -94,12 +97,44 @@ public record TsProgram(
         return null;
     }
 
-    private static byte[] entry(int pid, ByteBuffer descriptors) {
-        return ByteBuffer.allocate(4 + descriptors.remaining())
-                .putShort((short) (0xE000 | pid))
+    private static byte[] entry(int pid, ByteBuffer descriptors, IntUnaryOperator pids) {
+        ByteBuffer entry = ByteBuffer.allocate(4 + descriptors.remaining())
+                .putShort((short) (0xE000 | pids.applyAsInt(pid)))
                 .putShort((short) (0xF000 | descriptors.remaining()))
-                .put(descriptors.duplicate())
-                .array();
+                .put(descriptors.duplicate());
+        for (int at : keyPidFields(descriptors)) {
+            int field = descriptors.getShort(at);
+            entry.putShort(4 + at, (short) ((field & 0xE000) | (pids.applyAsInt(field & 0x1FFF) & 0x1FFF)));
+        }
+        return entry.array();
+    }
+
+    boolean namesAccessSystem() {
+        return statedKeyPids().findAny().isPresent();
+    }
+
+    /** Where its ECMs are. A system with fixed keys has none. */
+    List<Integer> keyPids() {
+        return statedKeyPids()
+                .filter(pid -> pid != TsPackets.NULL_PID && trackOn(pid) == null)
+                .distinct()
+                .toList();
+    }
+
+    private Stream<Integer> statedKeyPids() {
+        return Stream.concat(Stream.of(descriptors), tracks.stream().map(ProgramTrack::descriptors))
+                .flatMap(all -> keyPidFields(all).stream().map(at -> all.getShort(at) & 0x1FFF));
+    }
+
+    /** The index of the PID in each descriptor of conditional access. */
+    private static List<Integer> keyPidFields(ByteBuffer descriptors) {
+        List<Integer> fields = new ArrayList<>();
+        for (int at = 0; at + 6 <= descriptors.limit(); at += 2 + (descriptors.get(at + 1) & 0xFF)) {
+            if (descriptors.get(at) == ACCESS_TAG && (descriptors.get(at + 1) & 0xFF) >= 4) {
+                fields.add(at + 4);
+            }
+        }
+        return fields;
     }
 
     private static ByteBuffer readDescriptors(ByteBuffer body) {

@@ -7,7 +7,6 @@ import static tv.tiercast.client.receive.LoopbackHeadEnd.hex;
 import static tv.tiercast.client.receive.LoopbackHeadEnd.piecesOf;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.ts.KeyFrames;
@@ -86,25 +85,6 @@ class OddStreamsTest {
                 .hasSize(75)
                 .first()
                 .matches(frame -> frame.key);
-    }
-
-    @Test
-    void aScrambledPictureIsNamedThoughItsSoundIsClear() {
-        head.programStep(0, 0, 1, "As", VIDEO, SOUND);
-        byte[] stream = head.bytes();
-        for (int at = 0; at < stream.length; at += TsPackets.BYTES) {
-            if (TsPackets.pid(stream, at) == VIDEO.pid()) {
-                stream[at + 3] |= (byte) 0x80;
-                stream[TsPackets.payloadAt(stream, at)] = 0x55;
-            }
-        }
-        Demuxer demuxer = new Demuxer(0);
-        demuxer.onDatagram(stream, stream.length, 0);
-        head.frame(SOUND, FRAME_TICKS, 's', true, "");
-        byte[] later = Arrays.copyOfRange(head.bytes(), stream.length, head.bytes().length);
-        demuxer.onDatagram(later, later.length, 4_000);
-
-        assertThat(demuxer.obstacle()).isEqualTo("it is scrambled");
     }
 
     @Test

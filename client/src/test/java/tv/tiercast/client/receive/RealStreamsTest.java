@@ -205,8 +205,10 @@ class RealStreamsTest {
         head.programStep(0, 0, 1, "A", VIDEO);
         byte[] stream = head.bytes();
         assertThat(obstacleIn(stream)).isEqualTo("it has no key frames");
-        stream[stream.length - TsPackets.BYTES + 3] |= (byte) 0x80;
-        assertThat(obstacleIn(stream)).isEqualTo("it is scrambled");
+        for (int last = 1; last <= 3; last++) {
+            stream[stream.length - last * TsPackets.BYTES + 3] |= (byte) 0x80;
+        }
+        assertThat(obstacleIn(stream)).isEqualTo("it is scrambled, and has no clock");
     }
 
     private static String obstacleIn(byte[] stream) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.relay.RelayRig.SLATE;
 
 import java.util.Random;
+import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -258,13 +259,33 @@ class BoxesTest {
     }
 
     @Test
-    void aScrambledChannelGetsTheSlateWithItsReasonAndPlaysOnceItIsClear() {
-        rig.damage.put(2, (data, at) -> data[at + 3] |= (byte) (TsPackets.pid(data, at) >> 8 == 1 ? 0x80 : 0));
+    void aScrambledChannelPlays() {
+        rig.scramble(2);
+        rig.run(3_000);
+        rig.join("two", BOX, 2);
+        rig.run(7_000);
+
+        assertThat(rig.seenOn("two")).containsExactly(2);
+        assertThat(rig.faults).isEmpty();
+        assertThat(rig.dark).isEmpty();
+    }
+
+    @Test
+    void aChannelThatCannotBePlayedGetsTheSlateWithItsReasonUntilItCan() {
+        rig.scramble(2);
+        ObjIntConsumer<byte[]> scrambler = rig.damage.get(2);
+        rig.offAir.add(2);
+        rig.run(3_000);
+        rig.offAir.remove(2);
+        rig.damage.put(2, (data, at) -> {
+            scrambler.accept(data, at);
+            TsPackets.dropClock(data, at);
+        });
         rig.run(3_000);
         rig.join("two", BOX, 2);
         rig.run(7_000);
         assertThat(rig.seenOn("two")).containsExactly(SLATE);
-        assertThat(rig.faults).singleElement().asString().contains("channel 2", "it is scrambled");
+        assertThat(rig.faults).singleElement().asString().contains("channel 2", "it is scrambled, and has no clock");
         assertThat(rig.dark).hasSize(1);
 
         rig.damage.clear();

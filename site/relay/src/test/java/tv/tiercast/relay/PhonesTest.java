@@ -62,6 +62,17 @@ class PhonesTest {
     }
 
     @Test
+    void aScrambledChannelComesAsTsAndIsRefusedAsHls() {
+        rig.scramble(2);
+        rig.run(3_000);
+        assertThat(call(TS, 2, TICKET).shownAfter(2_000)).isEqualTo(2);
+
+        Reply playlist = call(HLS_PLAYLIST, 2, ticket(8));
+        assertThat(playlist.status).isEqualTo(403);
+        assertThat(playlist.text()).contains("scrambled, which HLS cannot carry");
+    }
+
+    @Test
     void itKeepsItsPlaceForAWhileAndThenLeaves() {
         call(TS, 2, TICKET).open = false;
         rig.run(10_000);

@@ -159,6 +159,10 @@ final class RelayRig {
         say(port, new IgmpRecord(host, channel, false, igmpVersion));
     }
 
+    void scramble(int channel) {
+        damage.put(channel, (data, at) -> data[at + 3] |= (byte) (TsPackets.pid(data, at) >> 8 == 1 ? 0x80 : 0));
+    }
+
     /** As a forwarder does that restarts. */
     void forgetNotes() {
         run(10);
@@ -244,7 +248,7 @@ final class RelayRig {
                 if (TsPackets.pid(packets, at) == MARK_PID) {
                     mark = packets[at + 4];
                     markMs = world.nowMs();
-                } else if (TsPackets.startsFrame(packets, at)) {
+                } else if (TsPackets.startsUnit(packets, at) && TsPackets.pid(packets, at) >> 8 == 1) {
                     frameMs = world.nowMs();
                 }
             }

@@ -99,7 +99,7 @@ final class Explanations {
                                 + " the tier's encoder or address.";
                     case Concerns.NO_PORT -> "it is not in the ports table of its site's forwarder.";
                     case "relay" ->
-                        "its site's relay is down, cannot send to it, or cannot play its tier, as when that is scrambled.";
+                        "its site's relay is down, cannot send to it, or cannot play its tier, as when that has no key frames.";
                     default -> "its port is not on the site's bridge, or does not take its group.";
                 }
                 + " See the alarm " + cause.alarm() + ".";

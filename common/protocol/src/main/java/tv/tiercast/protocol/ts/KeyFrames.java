@@ -15,7 +15,8 @@ public final class KeyFrames {
         for (int at = TsDatagrams.firstPacketAt(data, length);
                 TsDatagrams.hasPacketAt(data, length, at);
                 at += TsPackets.BYTES) {
-            if (TsPackets.isRandomAccess(data, at) && startsPicture(data, at) && mayBeKey(data, at)) {
+            if (TsPackets.isRandomAccess(data, at)
+                    && (startsPicture(data, at) ? mayBeKey(data, at) : mayBeScrambledKey(data, at))) {
                 return true;
             }
         }
@@ -36,6 +37,16 @@ public final class KeyFrames {
             return first + 3 <= until && data[first] == 0 && data[first + 1] == 0 && data[first + 2] == 1;
         }
         return (id & 0xF0) == 0xE0;
+    }
+
+    /** Pictures mostly carry the clock, and the indicator on its PID comes only with a reading (ISO/IEC 13818-1, 2.4.3.5). */
+    private static boolean mayBeScrambledKey(byte[] data, int at) {
+        return TsPackets.isScrambled(data, at)
+                && TsPackets.startsUnit(data, at)
+                && TsPackets.hasContent(data, at)
+                && !TsPackets.isDamaged(data, at)
+                && TsPackets.clock(data, at) != TsPackets.NO_TIME
+                && TsPackets.hasWellFormedField(data, at);
     }
 
     private static boolean mayBeKey(byte[] data, int at) {

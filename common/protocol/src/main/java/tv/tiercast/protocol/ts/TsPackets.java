@@ -1,5 +1,7 @@
 package tv.tiercast.protocol.ts;
 
+import java.util.Arrays;
+
 /** The fields of a transport stream packet (ISO/IEC 13818-1) that lies whole in {@code data} from {@code at}. */
 public final class TsPackets {
     public static final int BYTES = 188;
@@ -11,7 +13,12 @@ public final class TsPackets {
 
     private static final int DISCONTINUITY = 0x80;
     private static final int RANDOM_ACCESS = 0x40;
+    private static final int PRIORITY = 0x20;
     private static final int HAS_CLOCK = 0x10;
+    private static final int HAS_OLD_CLOCK = 0x08;
+    private static final int HAS_COUNTDOWN = 0x04;
+    /** Private data and an extension, each behind its length. */
+    private static final int HAS_SIZED_PARTS = 0x03;
 
     private TsPackets() {}
 
@@ -28,6 +35,7 @@ public final class TsPackets {
     public static boolean startsFrame(byte[] data, int at) {
         int payload = payloadAt(data, at);
         return startsUnit(data, at)
+                && !isScrambled(data, at)
                 && payload + 4 <= at + BYTES
                 && data[payload] == 0
                 && data[payload + 1] == 0
@@ -41,6 +49,14 @@ public final class TsPackets {
 
     public static boolean isScrambled(byte[] data, int at) {
         return (data[at + 3] & 0xC0) != 0;
+    }
+
+    /** Whether a PES packet starts in it whose header says that its content is scrambled. */
+    public static boolean startsScrambledFrame(byte[] data, int at) {
+        return startsFrame(data, at)
+                && payloadAt(data, at) + 7 <= at + BYTES
+                && (data[payloadAt(data, at) + 6] & 0xC0) == 0x80
+                && (data[payloadAt(data, at) + 6] & 0x30) != 0;
     }
 
     /** False for padding, and for a packet that has only an adaptation field. */
@@ -84,6 +100,31 @@ public final class TsPackets {
             bits = bits << 8 | (data[at + i] & 0xFF);
         }
         return bits >>> 7;
+    }
+
+    /** Whether its adaptation field has only stuffing behind the parts that its flags name. */
+    public static boolean hasWellFormedField(byte[] data, int at) {
+        int flags = flags(data, at);
+        int end = at + Math.min(BYTES, 4 + adaptationBytes(data, at));
+        int next = at
+                + 6
+                + 6 * Integer.bitCount(flags & (HAS_CLOCK | HAS_OLD_CLOCK))
+                + Integer.bitCount(flags & HAS_COUNTDOWN);
+        for (int left = Integer.bitCount(flags & HAS_SIZED_PARTS); left > 0; left--) {
+            next += 1 + (next < end ? data[next] & 0xFF : 0);
+        }
+        while (next < end && data[next] == (byte) 0xFF) {
+            next++;
+        }
+        return next == end;
+    }
+
+    /** Leaves only stuffing and the marks of a key frame in its adaptation field. Its payload stays where it is. */
+    public static void dropClock(byte[] data, int at) {
+        if (flags(data, at) != 0) {
+            data[at + 5] &= RANDOM_ACCESS | PRIORITY;
+            Arrays.fill(data, at + 6, Math.max(at + 6, payloadAt(data, at)), (byte) 0xFF);
+        }
     }
 
     /** When the frame that starts in it is shown, or {@link #NO_TIME}. */

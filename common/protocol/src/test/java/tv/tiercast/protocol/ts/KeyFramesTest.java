@@ -46,6 +46,14 @@ class KeyFramesTest {
     }
 
     @Test
+    void aScrambledKeyFrameIsToldFromSoundByItsClock() {
+        assertThat(scan(packet("474100b0 07 50 00007b0c7e00 8d1255"))).isTrue();
+        assertThat(scan(packet("474100b0 0b 52 00007b0c7e00 02a9a9 ff 8d1255"))).isTrue();
+        assertThat(scan(packet("474100b0 07 10 00007b0c7e00 8d1255"))).isFalse();
+        assertThat(scan(packet("474101f0 01 40 8d1255"))).isFalse();
+    }
+
+    @Test
     void anRtpHeaderIsSkippedWithItsSourcesAndExtension() {
         assertThat(scan(hex("80210001 00000000 00000000"), KEY)).isTrue();
         assertThat(scan(hex("91210001 00000000 00000000 00000007 bede0001 47474747"), KEY))

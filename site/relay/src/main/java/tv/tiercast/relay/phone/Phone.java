@@ -247,6 +247,8 @@ final class Phone {
             if (refusal != null) {
                 stop(FINAL_REFUSALS.getOrDefault(refusal, HTTP_FORBIDDEN), Reasons.describe(refusal));
                 viewer.keepPlaceFor(LINGER_MS);
+            } else if (hls() != null && playing.showing.isScrambled()) {
+                stop(HTTP_FORBIDDEN, "the channel is scrambled, which HLS cannot carry; ask for it as .ts");
             } else if (viewer.isUnrecognised() && viewer.assignment().getChannel() != playing.channel) {
                 stop(HTTP_FORBIDDEN, TicketChecks.UNRECOGNISED);
             } else if (viewer.isShutOut()) {

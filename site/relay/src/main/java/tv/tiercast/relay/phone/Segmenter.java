@@ -100,8 +100,8 @@ final class Segmenter {
                 leadPid = pid;
                 clock = TsPackets.clock(packets, at);
                 clockJumped |= TsPackets.isDiscontinuous(packets, at);
-            } else if (TsPackets.pts(packets, at) != NO_TIME) {
-                long pts = TsPackets.pts(packets, at);
+            } else if (ptsAt(packets, at) != NO_TIME) {
+                long pts = ptsAt(packets, at);
                 long idleMs = leadClock == NO_TIME ? 0 : msSince(leadClock, clock);
                 long jumpMs = pid == leadPid && leadPts != NO_TIME ? msSince(leadPts, pts) : 0;
                 boolean jumps = Math.abs(jumpMs) > JUMP_MS && (clockJumped || Math.abs(jumpMs - idleMs) > JUMP_MS);
@@ -127,6 +127,15 @@ final class Segmenter {
             }
         }
         pass(packets, from, length);
+    }
+
+    /** The clock stands in for a scrambled picture's time. Those segments serve only to skip by. */
+    private long ptsAt(byte[] packets, int at) {
+        return TsPackets.isScrambled(packets, at)
+                        && TsPackets.startsUnit(packets, at)
+                        && TsPackets.pid(packets, at) == leadPid
+                ? clock
+                : TsPackets.pts(packets, at);
     }
 
     /** How long the growing segment must be for this unit to begin the next. */

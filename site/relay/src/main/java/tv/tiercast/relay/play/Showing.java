@@ -60,6 +60,10 @@ public final class Showing {
         return player.showsSlate();
     }
 
+    public boolean isScrambled() {
+        return tier != null && tier.isScrambled();
+    }
+
     /** Null until something has been sent. */
     public @Nullable PlayPosition position() {
         return player.position();
