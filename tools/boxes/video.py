@@ -1,5 +1,6 @@
 """Clips whose pictures carry their number and tier as a bar code, and a head-end that sends them."""
 import socket
+import struct
 import subprocess
 import threading
 import time
@@ -37,12 +38,17 @@ def clean_checksums(clip: Path) -> list[str]:
         ["ffmpeg", "-nostdin", "-v", "error", "-i", str(clip), "-an", "-f", "framecrc", "-"], text=True))
 
 
-def broadcast(clips: Sequence[tuple[Path, int]], channels: int) -> None:
+def in_rtp(datagrams: memoryview, first_number: int, ticks: int) -> bytes:
+    return b"".join(struct.pack("!HHII", 0x8021, number & 0xFFFF, ticks, 1) + datagrams[at:at + DATAGRAM_BYTES]
+                    for number, at in enumerate(range(0, len(datagrams), DATAGRAM_BYTES), first_number))
+
+
+def broadcast(clips: Sequence[tuple[Path, int]], channels: int, rtp: bool = False) -> None:
     """Sends each clip at its rate in kbit/s on every channel, until the clips end. Channels' key frames are out of step."""
     sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     sender.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, socket.inet_aton(HEAD_END))
     sender.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_LOOP, 0)
-    sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, DATAGRAM_BYTES)
+    sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, DATAGRAM_BYTES + 12 * rtp)
     streams = [(memoryview(file.read_bytes()), kbps * 0.97 * 125 / DATAGRAM_BYTES) for file, kbps in clips]
     feeds = [((tier_group(channel, rung), 5004), stream, per_s, 2 * (channel - 1) / channels)
              for rung, (stream, per_s) in enumerate(streams) for channel in range(1, channels + 1)]
@@ -53,9 +59,10 @@ def broadcast(clips: Sequence[tuple[Path, int]], channels: int) -> None:
             time.sleep(0.002)
             now = min(time.monotonic() - start, before + 0.04)
             for address, stream, per_s, ahead_s in feeds:
-                due = stream[int((before + ahead_s) * per_s) * DATAGRAM_BYTES:int((now + ahead_s) * per_s) * DATAGRAM_BYTES]
+                first = int((before + ahead_s) * per_s)
+                due = stream[first * DATAGRAM_BYTES:int((now + ahead_s) * per_s) * DATAGRAM_BYTES]
                 if due:
-                    sender.sendto(due, address)
+                    sender.sendto(in_rtp(due, first, int(now * 90_000)) if rtp else due, address)
             before = now
 
     threading.Thread(target=send, daemon=True).start()

@@ -7,8 +7,9 @@ package tv.tiercast.client;
  * @param receivedKbps what it did carry, or {@link #UNKNOWN}
  * @param lossPpm packets lost after repair, per million
  * @param burstPackets mean packets per loss burst, or 0 if unknown
+ * @param recent of a stream that can be repaired. It is shown to operators, and decides nothing.
  */
-public record Measurement(int bandwidthKbps, int receivedKbps, int lossPpm, int burstPackets) {
+public record Measurement(int bandwidthKbps, int receivedKbps, int lossPpm, int burstPackets, RecentLoss.Figures recent) {
     public static final int UNKNOWN = -1;
 
     /** Only a sign of life. */
@@ -21,6 +22,14 @@ public record Measurement(int bandwidthKbps, int receivedKbps, int lossPpm, int 
         if (lossPpm < 0 || lossPpm > 1_000_000) {
             throw new IllegalArgumentException("a loss of " + lossPpm + " ppm is not from 0 to 1,000,000");
         }
+    }
+
+    public Measurement(int bandwidthKbps, int receivedKbps, int lossPpm, int burstPackets) {
+        this(bandwidthKbps, receivedKbps, lossPpm, burstPackets, RecentLoss.Figures.NONE);
+    }
+
+    public Measurement with(RecentLoss.Figures figures) {
+        return new Measurement(bandwidthKbps, receivedKbps, lossPpm, burstPackets, figures);
     }
 
     public static Measurement ofBandwidth(int kbps) {

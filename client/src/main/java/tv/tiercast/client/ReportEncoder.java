@@ -33,7 +33,8 @@ final class ReportEncoder {
             int bandwidthKbps,
             int receivedKbps,
             int lossPpm,
-            int burst) {
+            int burst,
+ RecentLoss.Figures recent) {
         int at = field(into, from, Report.MEASURED_MS_FIELD_NUMBER, measuredMs);
         if (bandwidthKbps != Measurement.UNKNOWN) {
             at = field(into, at, Report.BANDWIDTH_KBPS_FIELD_NUMBER, bandwidthKbps);
@@ -48,6 +49,10 @@ final class ReportEncoder {
             at = field(into, at, Report.BURST_PACKETS_FIELD_NUMBER, burst);
         }
         at = field(into, at, Report.NOT_BEFORE_MS_FIELD_NUMBER, notBeforeMs);
+        if (recent.beforeRepairPpm() != 0) {
+            at = field(into, at, Report.BEFORE_REPAIR_PPM_FIELD_NUMBER, recent.beforeRepairPpm());
+            at = field(into, at, Report.AFTER_REPAIR_PPM_FIELD_NUMBER, recent.afterRepairPpm());
+        }
         into[from - 1] = (byte) (at - from);
         return at;
     }

@@ -245,6 +245,7 @@ public final class Viewer {
         Measurement seen = listener.measure();
         Measurement link = line.complete(seen);
         session.measured(nowUs(), link.bandwidthKbps(), link.receivedKbps(), link.lossPpm(), link.burstPackets());
+        session.setRecentLoss(seen.recent());
         int length = session.writeReport(port.buffer);
         if (length > 0) {
             sendToAgent(length);

@@ -115,6 +115,7 @@ public final class ViewerSession {
     private int receivedKbps;
     private int lossPpm;
     private int burstPackets;
+    private RecentLoss.Figures recentLoss = RecentLoss.Figures.NONE;
 
     public ViewerSession(Ticket ticket, String device, SessionHost host) {
         DatagramKey key = ticket.key();
@@ -224,6 +225,11 @@ public final class ViewerSession {
         }
     }
 
+    /** Later reports carry it. */
+    public void setRecentLoss(RecentLoss.Figures figures) {
+        recentLoss = figures;
+    }
+
     /** Requests carry no measurement until the next one is taken. */
     public void forgetMeasurement() {
         measuredAtUs = NEVER;
@@ -261,7 +267,8 @@ public final class ViewerSession {
                 bandwidthKbps,
                 receivedKbps,
                 lossPpm,
-                burstPackets);
+                burstPackets,
+                recentLoss);
         return Datagrams.seal(into, at, key0, key1);
     }
 

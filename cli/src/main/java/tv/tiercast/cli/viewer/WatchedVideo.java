@@ -86,7 +86,7 @@ final class WatchedVideo implements ViewerListener {
                             : "The group arrives, but " + receiver.obstacle() + ".");
         }
         log.onMeasurement(seen);
-        return new Measurement(bandwidthKbps, seen.receivedKbps(), seen.lossPpm(), seen.burstPackets());
+        return new Measurement(bandwidthKbps, seen.receivedKbps(), seen.lossPpm(), seen.burstPackets(), seen.recent());
     }
 
     @Override

@@ -27,6 +27,11 @@ class BoxesIT {
         assertThat(run(home, "pay_tv.py")).contains("payloads are the head-end's", "the relay's death");
     }
 
+    @Test
+    void lostPacketsAreSentAgainToWhoHoldsTheGroup(@TempDir Path home) throws Exception {
+        assertThat(run(home, "repair.py")).contains("gets no repair", "under the next relay");
+    }
+
     /** What a script in {@code tools/boxes} prints. It must succeed. */
     static String run(Path home, String script, String... arguments) throws Exception {
         String program =

@@ -67,6 +67,14 @@ final class Demuxer implements PieceSource {
         reader.onDatagram(data, length, nowMs);
     }
 
+    void waitForRepairs(long ms) {
+        reader.waitForRepairs(ms);
+    }
+
+    boolean awaits(int rtpNumber) {
+        return reader.awaits(rtpNumber);
+    }
+
     @Override
     public Deque<StreamPiece> pieces() {
         return pieces;

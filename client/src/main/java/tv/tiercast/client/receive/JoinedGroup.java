@@ -1,5 +1,7 @@
 package tv.tiercast.client.receive;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -28,6 +30,9 @@ final class JoinedGroup {
     final GroupAddress address;
     final Demuxer demuxer;
     private final DatagramChannel socket;
+    private final NetworkInterface via;
+    private final RepairRequests repairs;
+    private @Nullable DatagramChannel feedback;
     private boolean begun;
 
     JoinedGroup(GroupAddress address, NetworkInterface via, Selector selector, long nowMs) throws IOException {
@@ -42,6 +47,8 @@ final class JoinedGroup {
         }
         this.address = address;
         this.demuxer = new Demuxer(nowMs);
+        this.via = via;
+        this.repairs = new RepairRequests(demuxer, ThreadLocalRandom.current().nextInt(), this::sendFeedback);
         this.socket = DatagramChannel.open(StandardProtocolFamily.INET);
         try {
             InetAddress group = InetAddresses.fromInteger(address.group());
@@ -68,9 +75,10 @@ final class JoinedGroup {
                     demuxer.meter.onFirstDatagram(nowMs);
                 }
                 begun = true;
-                demuxer.onDatagram(scratch, buffer.position(), nowMs);
+                repairs.onDatagram(scratch, buffer.position(), nowMs);
             }
         }
+        repairs.ask(nowMs);
     }
 
     boolean hasBegun() {
@@ -79,5 +87,23 @@ final class JoinedGroup {
 
     void leave() throws IOException {
         socket.close();
+        if (feedback != null) {
+            feedback.close();
+        }
+    }
+
+    /** To the group's next port, as in RFC 3550. The relay reads it at the line's port, and the forwarder lets it go no further. */
+    private void sendFeedback(ByteBuffer request) {
+        try {
+            if (feedback == null) {
+                feedback = DatagramChannel.open(StandardProtocolFamily.INET);
+                feedback.configureBlocking(false);
+                feedback.setOption(StandardSocketOptions.IP_MULTICAST_LOOP, false);
+            }
+            feedback.setOption(StandardSocketOptions.IP_MULTICAST_IF, via)
+                    .send(request, new InetSocketAddress(InetAddresses.fromInteger(address.group()), (char) (address.packed() + 1)));
+        } catch (IOException e) {
+            // It is as if the request were lost, and the picture must not stop for that.
+        }
     }
 }

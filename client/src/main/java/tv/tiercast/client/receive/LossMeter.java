@@ -1,5 +1,6 @@
 package tv.tiercast.client.receive;
 
+import tv.tiercast.client.RecentLoss;
 import static tv.tiercast.protocol.ts.PacketReader.PACKETS_PER_DATAGRAM;
 
 import tv.tiercast.client.Measurement;
@@ -12,6 +13,8 @@ final class LossMeter implements PacketReader.Meter {
     private long counted;
     private long lost;
     private long bursts;
+    private long repaired;
+    private final RecentLoss recent = new RecentLoss();
 
     LossMeter(long nowMs) {
         sinceMs = nowMs;
@@ -30,9 +33,20 @@ final class LossMeter implements PacketReader.Meter {
         bursts += missing > 0 ? 1 : 0;
     }
 
+    /** A datagram has come again, in time. */
+    void onRepair() {
+        repaired += PACKETS_PER_DATAGRAM;
+    }
+
+    /** Up to the last {@link #take}. */
+    RecentLoss.Figures recent(long nowMs) {
+        return recent.figures(nowMs);
+    }
+
     /** What was seen since the last call. */
     Measurement take(long nowMs) {
         long lostDatagrams = (lost + PACKETS_PER_DATAGRAM - 1) / PACKETS_PER_DATAGRAM;
+        recent.add(lost + counted, lost + repaired, lost, nowMs);
         Measurement seen = new Measurement(
                 Measurement.UNKNOWN,
                 (int) (bytes * 8 / Math.max(1, nowMs - sinceMs)),
@@ -43,6 +57,7 @@ final class LossMeter implements PacketReader.Meter {
         counted = 0;
         lost = 0;
         bursts = 0;
+        repaired = 0;
         return seen;
     }
 }

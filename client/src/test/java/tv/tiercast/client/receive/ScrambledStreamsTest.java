@@ -101,6 +101,27 @@ class ScrambledStreamsTest {
     }
 
     @Test
+    void aSwapAtAnyMomentLosesAtMostOneKeyFrameInterval() {
+        Broadcast high = new Tier('H').broadcast();
+        Broadcast low = new Tier('L').broadcast();
+        for (long swapMs = 2_000; swapMs < 3_000; swapMs += 20) {
+            long fromMs = nowMs;
+            onAir.clear();
+            line.reset();
+            player = new PacedPlayer(1);
+            play(send(high.between(0, swapMs).later(fromMs)));
+            runUntil(fromMs + swapMs);
+            play(send(low.between(swapMs, 6_000).later(fromMs)));
+            runUntil(fromMs + 7_000);
+
+            List<Integer> numbers = numbers();
+            assertThat(numbers).isSorted().doesNotHaveDuplicates().last().isIn(148, 149);
+            assertThat(numbers.get(numbers.size() - 1) + 1 - numbers.size()).isLessThanOrEqualTo(25);
+            assertThat(jumps()).isZero();
+        }
+    }
+
+    @Test
     void theReceiverSplicesThemToo() {
         line.writeBytes(
                 new Tier('H').broadcast().splicedTo(new Tier('L').broadcast().later(40), 2_500));

@@ -171,6 +171,7 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
             }
             skips = tiers.skips(); // no box was harmed by those
             lines = new BoxLines(loop, agent, stalls, ports, showings, settings.addresses());
+            ports.setRepairing(true);
             lines.setRows(boxes);
             lines.resume(notes);
             lastingStreams = BoxLines.lastingPartOf(notes);
@@ -179,6 +180,7 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
                     "Serves the boxes and phones, and goes on with {} streams of the last relay",
                     notes.getStreamsCount() + notes.getPhonesCount());
         } else if (!succession.serves() && lines != null) {
+            ports.setRepairing(false);
             lines.close();
             lines = null;
             closeDoor();

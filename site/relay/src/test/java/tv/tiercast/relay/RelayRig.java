@@ -280,6 +280,9 @@ final class RelayRig {
         }
 
         @Override
+        public void setRepairing(boolean on) {}
+
+        @Override
         public int indexOf(String port) {
             return unplugged.contains(port) ? 0 : 1;
         }

@@ -116,6 +116,16 @@ final class Explanations {
                 + ": packets were lost before they reached its site, which its score leaves out.";
     }
 
+    static String lineLoss(ViewerDamage damage) {
+        return damage.getBeforeRepairPpm() == 0
+                ? ""
+                : String.format(
+                        Locale.ROOT,
+                        " In the last 30 s it lost %.3f%% of its packets, and %.3f%% after repair.",
+                        damage.getBeforeRepairPpm() / 1e4,
+                        damage.getAfterRepairPpm() / 1e4);
+    }
+
     static String override(@Nullable Priority ruling) {
         if (ruling == null) {
             return "";

@@ -86,9 +86,11 @@ public final class ViewerCalls {
         Priority ruling =
                 SettingsEdits.overridesOf(backend.settings(), site.getSite()).get(request.getViewer());
         viewer.setStopped(ruling == PriorityOverrides.STOPPED);
-        viewer.setDamagedS(trace.getDamage().getSeconds());
+        viewer.setDamagedS(trace.getDamage().getSeconds())
+                .setLossBeforeRepairPpm(trace.getDamage().getBeforeRepairPpm())
+                .setLossAfterRepairPpm(trace.getDamage().getAfterRepairPpm());
         String context =
-                Explanations.damage(trace.getDamage()) + Explanations.override(ruling) + Explanations.caveat(site);
+                Explanations.lineLoss(trace.getDamage()) + Explanations.damage(trace.getDamage()) + Explanations.override(ruling) + Explanations.caveat(site);
         Optional<Change> storedMove = copy.getLedger().getUnconfirmedList().stream()
                 .filter(move -> move.getViewer() == request.getViewer())
                 .findFirst();

@@ -196,7 +196,7 @@ public final class Queries implements QueryHandler {
                 .setSite(state(shard, site))
                 .addAllEvents(events)
                 .setUntold(site.isUntold(viewer));
-        site.damaged().stream().filter(each -> each.getViewer() == viewer).forEach(trace::setDamage);
+        site.damaged().stream().filter(each -> each.getViewer() == viewer).forEach(trace::mergeDamage);
         if (slot != Ledger.NONE) {
             trace.setNumber(ledger.number(slot))
                     .setLink(isFresh(site) ? site.measurements().link(viewer) : LinkState.NONE)

@@ -81,6 +81,16 @@ public final class PacketReader {
         }
     }
 
+    /** A missing RTP datagram is waited for this long. With 0, only as long as one may be overtaken. */
+    public void waitForRepairs(long ms) {
+        rtp.waitForRepairs(ms);
+    }
+
+    /** Whether later RTP datagrams wait for the one with this number. */
+    public boolean awaits(int number) {
+        return rtp.awaits(number);
+    }
+
     /** Gives the packets that wait for an overtaken datagram. */
     public void flush() {
         rtp.flush();

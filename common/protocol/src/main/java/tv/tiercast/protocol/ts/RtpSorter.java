@@ -19,6 +19,7 @@ final class RtpSorter {
     private static final int WINDOW = 16;
 
     private static final long PATIENCE_MS = 30;
+    private static final int REPAIR_WINDOW = 1_024;
 
     @SuppressWarnings("ArrayRecordComponent") // never compared
     private record Held(byte[] data, long arrivedMs) {}
@@ -32,8 +33,19 @@ final class RtpSorter {
     private int sender;
     private int afterStray = -1;
 
+    private long repairMs;
+
     RtpSorter(Sink sink) {
         this.sink = sink;
+    }
+
+    void waitForRepairs(long ms) {
+        repairMs = ms;
+    }
+
+    boolean awaits(int number) {
+        long wanted = next + (short) (number - next);
+        return wanted >= next && !held.isEmpty() && wanted < held.lastKey() && !held.containsKey(wanted);
     }
 
     void onDatagram(byte[] data, int length, long nowMs) {
@@ -81,8 +93,8 @@ final class RtpSorter {
 
     private boolean isDue(Map.Entry<Long, Held> first, long nowMs) {
         return first.getKey() == next
-                || held.lastKey() - next >= WINDOW
-                || nowMs - first.getValue().arrivedMs >= PATIENCE_MS;
+                || held.lastKey() - next >= (repairMs > 0 ? REPAIR_WINDOW : WINDOW)
+                || nowMs - first.getValue().arrivedMs >= Math.max(PATIENCE_MS, repairMs);
     }
 
     private void passOnFirst() {

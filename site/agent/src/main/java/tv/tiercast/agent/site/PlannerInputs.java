@@ -157,7 +157,7 @@ final class PlannerInputs {
     LinkStates linkStates(ToSite question, long nowMs) {
         LinkStates.Builder states = LinkStates.newBuilder().setId(question.getWantLinkStates());
         if (surveys > 0 && !question.getWithoutStates()) {
-            audience.showLinks(states);
+            audience.showLinks(states, nowMs);
             states.addAllDamaged(audience.loss().damage().byViewer(nowMs));
         }
         return states.build();

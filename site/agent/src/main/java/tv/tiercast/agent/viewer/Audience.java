@@ -294,7 +294,8 @@ public final class Audience {
         Surveyor.listAll(sessions.all(), listing);
     }
 
-    public void showLinks(LinkStates.Builder states) {
+    public void showLinks(LinkStates.Builder states, long nowMs) {
+        states.addAllDamaged(reception.lineLosses.byViewer(nowMs));
         surveyor.show(sessions.all(), states);
     }
 }

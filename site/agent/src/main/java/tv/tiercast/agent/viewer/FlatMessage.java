@@ -49,6 +49,8 @@ final class FlatMessage {
     int receivedKbps;
     int lossPpm;
     int burstPackets;
+    int beforeRepairPpm;
+    int afterRepairPpm;
 
     private byte[] data = {};
     private int at;
@@ -63,6 +65,8 @@ final class FlatMessage {
         lossPpm = unsigned(report.getLossPpm());
         burstPackets = unsigned(report.getBurstPackets());
         notBeforeMs = report.getNotBeforeMs();
+        beforeRepairPpm = unsigned(report.getBeforeRepairPpm());
+        afterRepairPpm = unsigned(report.getAfterRepairPpm());
         return this;
     }
 
@@ -106,6 +110,8 @@ final class FlatMessage {
         lossPpm = count(Report.LOSS_PPM_FIELD_NUMBER, 0);
         burstPackets = count(Report.BURST_PACKETS_FIELD_NUMBER, 0);
         notBeforeMs = take(Report.NOT_BEFORE_MS_FIELD_NUMBER << 3) ? varint() : 0;
+        beforeRepairPpm = count(Report.BEFORE_REPAIR_PPM_FIELD_NUMBER, 0);
+        afterRepairPpm = count(Report.AFTER_REPAIR_PPM_FIELD_NUMBER, 0);
         return at == end;
     }
 

@@ -34,6 +34,7 @@ public final class ViewerMessageHandler {
     private final Keyring keyring;
     private final Standing site;
     private final FlatMessage scratch = new FlatMessage();
+    final LineLosses lineLosses = new LineLosses();
     private long firstVersion;
     private long installedVersion;
     private long gainedUs = 1;
@@ -496,6 +497,7 @@ public final class ViewerMessageHandler {
             return false;
         }
         session.setNewestReportMs(report.stampMs);
+        lineLosses.note(session.viewer(), report, nowMs);
         ClockSync clock = session.clock();
         boolean onPresentReading = report.clockId == clock.clockId(site.clockId());
         long leadMs = Math.min(mostLeadMs, clock.leadMs(onPresentReading, report.stampMs, report.notBeforeMs));

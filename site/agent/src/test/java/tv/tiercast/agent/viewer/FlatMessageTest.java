@@ -62,7 +62,9 @@ class FlatMessageTest {
         Report.Builder report = Report.newBuilder()
                 .setMeasuredMs(anySize())
                 .setLossPpm((int) anySize() & Integer.MAX_VALUE)
-                .setBurstPackets(random.nextInt(3));
+                .setBurstPackets(random.nextInt(3))
+                .setBeforeRepairPpm(random.nextInt(3) * 500)
+                .setAfterRepairPpm(random.nextInt(2) * 300);
         if (random.nextBoolean()) {
             report.setBandwidthKbps((int) anySize());
         }
@@ -95,6 +97,8 @@ class FlatMessageTest {
                 report.bandwidthKbps,
                 report.receivedKbps,
                 report.lossPpm,
-                report.burstPackets);
+                report.burstPackets,
+report.beforeRepairPpm,
+report.afterRepairPpm);
     }
 }

@@ -1,5 +1,8 @@
 package tv.tiercast.forwarder.linux;
 
+import java.time.Duration;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import com.google.common.collect.ImmutableBiMap;
 import com.google.common.collect.Maps;
 import java.util.Set;
@@ -19,12 +22,14 @@ public final class BridgeView {
     private final String bridge;
     private final String uplink;
     private final Netlink netlink;
+    private final Supplier<BridgeSurvey> recentSurvey;
 
     public BridgeView(String bridge, String uplink) {
         LinuxBridge.requireLinux();
         this.bridge = LinuxBridge.requireName(bridge);
         this.uplink = LinuxBridge.requireName(uplink);
         this.netlink = new Netlink(Netlink.ROUTE);
+        this.recentSurvey = Suppliers.memoizeWithExpiration(() -> BridgeSurvey.take(netlink, bridge, uplink), Duration.ofSeconds(1));
     }
 
     /** What its lines have joined. Throws {@link OperationFailedException} if that cannot be known. */
@@ -35,6 +40,11 @@ public final class BridgeView {
                     "there is no bridge " + bridge + " that snoops IGMP and has a port " + uplink);
         }
         return new MdbTable(netlink).read(survey);
+    }
+
+    /** The same for a caller that asks often. Listing the ports costs most, so that is done once a second. */
+    public Set<Entry> entriesOfRecentPorts() {
+        return new MdbTable(netlink).read(recentSurvey.get());
     }
 
     public Indexes look() {

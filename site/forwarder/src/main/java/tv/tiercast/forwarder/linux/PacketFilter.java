@@ -58,11 +58,20 @@ public final class PacketFilter {
     public static PacketFilter igmpExceptFrom(Set<Integer> interfaces) {
         PacketFilter filter = new PacketFilter();
         filter.op(LOAD_BYTE, 9).dropUnless(2);
-        filter.op(LOAD_WORD, INTERFACE);
-        interfaces.stream()
-                .limit(1_024)
-                .forEach(index -> filter.skipUnless(IF_EQUAL, index, 1).op(KEEP, 0));
-        return filter.cutTagged(TAGGED_BYTES).op(KEEP, WHOLE);
+        return filter.dropFrom(interfaces).cutTagged(TAGGED_BYTES).op(KEEP, WHOLE);
+    }
+
+    /** The same for untagged RTCP that is sent to a group, or to one of these addresses. */
+    public static PacketFilter rtcpExceptFrom(Set<Integer> interfaces, Set<Integer> addresses) {
+        PacketFilter filter = new PacketFilter(false);
+        filter.op(LOAD_HALF, ETHER_TYPE).dropUnless(0x800);
+        filter.op(LOAD_BYTE, 9).dropUnless(17);
+        filter.op(LOAD_HALF, 6).op(AND, 0x3FFF).dropUnless(0);
+        // Its version is 2, and its first part's type from 200 to 207.
+        filter.op(HEADER_LENGTH_TO_X, 0).op(LOAD_HALF_PAST_X, 8).op(AND, 0xC0F8).dropUnless(0x80C8);
+        filter.dropFrom(interfaces).cutTagged(0).op(LOAD_WORD, 16);
+        addresses.forEach(filter::keepIf);
+        return filter.op(AND, 0xF0000000).keepIf(0xE0000000).op(KEEP, 0);
     }
 
     /** IGMP with this VLAN's tag or, for 0, with none. */
@@ -143,6 +152,12 @@ public final class PacketFilter {
     private PacketFilter cutTagged(int keptBytes) {
         op(LOAD_WORD, HAS_VLAN_TAG).skipUnless(IF_EQUAL, 1, 3);
         return op(LOAD_WORD, VLAN_TAG).skipUnless(IF_ANY_BIT, VLAN_NUMBER, 1).op(KEEP, keptBytes);
+    }
+
+    private PacketFilter dropFrom(Set<Integer> interfaces) {
+        op(LOAD_WORD, INTERFACE);
+        interfaces.stream().limit(1_024).forEach(index -> skipUnless(IF_EQUAL, index, 1).op(KEEP, 0));
+        return this;
     }
 
     private PacketFilter dropOtherVlans(int vlan) {

@@ -15,6 +15,9 @@ public interface LinePorts {
 
     void tapUplink(Uplink.Tap tap);
 
+    /** Whether the lines' RTCP is answered. Only the relay that serves does that. */
+    void setRepairing(boolean on);
+
     /** 0 while the port is missing or has no carrier. It is another number if the port has been replaced. */
     int indexOf(String port);
 

@@ -1,5 +1,10 @@
 package tv.tiercast.relay.linux;
 
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.relay.repair.BoxRepair;
+import java.util.concurrent.ThreadLocalRandom;
+import java.time.Duration;
+import com.google.common.base.Suppliers;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Maps;
@@ -30,11 +35,15 @@ public final class BridgeLines implements LinePorts {
     /** Nothing is sent to it. */
     private static final GroupAddress ANY_GROUP = new GroupAddress(0xEF00_0001_0009L, 0);
 
+    /** A line that has lost a group may get repairs of it for this long. */
+    private static final Duration ENTRIES_LAST = Duration.ofMillis(100);
+
     private final BridgeView view;
     private final PacketRing ring;
     private final IgmpSocket igmp;
+    private final RtcpDesk rtcp;
     private final QueueDrops queues = new QueueDrops();
-    private final ByteBuffer scratch = ByteBuffer.allocateDirect(1 << 16);
+    private final SendBuffer scratch = new SendBuffer();
     private volatile BridgeView.Indexes indexes;
     /** The one that streams are sent from; 0 if there is none. */
     private volatile int ownAddress;
@@ -49,6 +58,10 @@ public final class BridgeLines implements LinePorts {
         ring = new PacketRing(indexes.uplink());
         igmp = new IgmpSocket();
         ownAddress = findOwnAddress();
+        BridgeView ownView = new BridgeView(bridge, uplink);
+        rtcp = new RtcpDesk(index -> indexes.lines().inverse().get(index), Suppliers.memoizeWithExpiration(() -> entriesOf(ownView), ENTRIES_LAST));
+        rtcp.addTarget(ownAddress);
+        rtcp.start();
         surveyor.every(1, SECONDS, this::survey);
     }
 
@@ -79,7 +92,25 @@ public final class BridgeLines implements LinePorts {
 
     @Override
     public void tapUplink(Uplink.Tap tap) {
-        ring.showTo(tap);
+        ring.showTo(new Uplink.Tap() {
+            @Override
+            public void onDatagram(long address, int source, byte[] data, int length, boolean whole, long atUs) {
+                if (whole && rtcp.tiers.isWanted()) {
+                    rtcp.tiers.onDatagram(address, source, data, length, LineStream.nowMs());
+                }
+                tap.onDatagram(address, source, data, length, whole, atUs);
+            }
+
+            @Override
+            public void onSkipped() {
+                tap.onSkipped();
+            }
+        });
+    }
+
+    @Override
+    public void setRepairing(boolean on) {
+        rtcp.setServing(on);
     }
 
     @Override
@@ -110,8 +141,14 @@ public final class BridgeLines implements LinePorts {
         // The group names the sender, so that every relay is the same one to a box.
         DatagramPacker packer =
                 new DatagramPacker(address.rtp(), address.address().group(), rtpNumbers);
-        StreamDrops drops = new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index), scratch);
-        return new LineStream(() -> new LineSocket(index, address.address()), packer, lineKbps, drops, scratch);
+        StreamDrops drops = new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index), scratch.bytes);
+        BoxRepair repair = address.rtp() ? new BoxRepair(rtcp.repairsOf(index), ThreadLocalRandom.current().nextInt()) : null;
+        LineStream stream = new LineStream(() -> new LineSocket(index, address.address()), packer, lineKbps, drops, scratch, repair);
+        if (address.rtp()) {
+            rtcp.addTarget(address.address().source());
+            stream.whenClosed(rtcp.register(index, address.address().group(), stream));
+        }
+        return stream;
     }
 
     @Override
@@ -120,6 +157,15 @@ public final class BridgeLines implements LinePorts {
         return muted.isEmpty()
                 ? Set.of()
                 : Maps.filterValues(indexes.lines(), muted::contains).keySet();
+    }
+
+    private static Set<Entry> entriesOf(BridgeView view) {
+        try {
+            return view.entriesOfRecentPorts();
+        } catch (OperationFailedException | LastErrorException e) {
+            LOG.debug("cannot tell which groups the lines hold, and repairs none", e);
+            return Set.of();
+        }
     }
 
     private int findOwnAddress() {
@@ -136,6 +182,7 @@ public final class BridgeLines implements LinePorts {
             queues.read();
             indexes = view.look();
             ownAddress = findOwnAddress();
+            rtcp.addTarget(ownAddress);
             if (indexes.uplink() != 0) {
                 ring.bindTo(indexes.uplink());
             }

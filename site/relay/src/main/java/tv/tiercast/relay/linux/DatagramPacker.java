@@ -1,5 +1,6 @@
 package tv.tiercast.relay.linux;
 
+import tv.tiercast.protocol.ts.Retransmissions;
 import java.nio.ByteBuffer;
 import java.util.function.IntSupplier;
 import tv.tiercast.protocol.ts.PacketReader;
@@ -26,9 +27,9 @@ final class DatagramPacker {
         this.rtpSender = rtpSender;
     }
 
-    /** Makes no larger datagram from now on. Packets that wait are dropped. */
+    /** Makes no larger datagram from now on, nor one whose repair would be. Packets that wait are dropped. */
     void fitInto(int roomBytes) {
-        int packets = (roomBytes - (rtp ? RTP_HEADER_BYTES : 0)) / TsPackets.BYTES;
+        int packets = (roomBytes - (rtp ? RTP_HEADER_BYTES + Retransmissions.ADDED_BYTES : 0)) / TsPackets.BYTES;
         if (packets < 1) {
             throw new OperationFailedException("the port's MTU is too small for MPEG-TS");
         }

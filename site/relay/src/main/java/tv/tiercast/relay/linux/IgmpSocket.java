@@ -16,10 +16,7 @@ import tv.tiercast.forwarder.linux.PacketFilter;
 import tv.tiercast.forwarder.linux.PacketSocket;
 import tv.tiercast.relay.box.IgmpRecord;
 
-/**
- * Hears every interface's IGMP before the forwarder's rules drop it, on a thread of its own, and sends queries. All
- * interfaces share the socket's buffer, so the kernel is told to drop what comes from one that floods it.
- */
+/** Hears every interface's IGMP, and sends queries. */
 final class IgmpSocket {
     private static final Logger LOG = LoggerFactory.getLogger(IgmpSocket.class);
     private static final int ALL_HOSTS = 0xE0000001;
@@ -28,11 +25,9 @@ final class IgmpSocket {
     /** A robustness of 2, and IGMP's usual interval of 125 s, which the bridge's own queries state too. */
     private static final int QUERIER_SETTINGS = 2 << 24 | 125 << 16;
 
-    /** Reports and their records, in each period. A home with 64 screens that all answer a query stays below it. */
-    private static final int MOST_IN_PERIOD = 500;
+    /** Reports and their records. A home with 64 screens that all answer a query stays below it. */
+    private static final int MOST_PER_SECOND = 500;
 
-    private static final long PERIOD_NANOS = SECONDS.toNanos(1);
-    private static final int MUTED_PERIODS = 5;
 
     interface Hearer {
         void onReport(int interfaceIndex, List<IgmpRecord> records);
@@ -41,22 +36,16 @@ final class IgmpSocket {
         void onTagged(int interfaceIndex);
     }
 
-    private final PacketSocket socket = new PacketSocket(0, PacketFilter.igmpExceptFrom(Set.of()));
-    private final ByteBuffer heard = ByteBuffer.allocateDirect(1 << 16);
+    private final LineTap tap = new LineTap(PacketFilter::igmpExceptFrom, MOST_PER_SECOND);
     private final ByteBuffer query = ByteBuffer.allocateDirect(64);
-    private final Map<Integer, Integer> inPeriod = new HashMap<>();
-    private final Map<Integer, Integer> mutedPeriods = new HashMap<>();
-    private volatile Set<Integer> muted = Set.of();
 
     void listen(Hearer hearer) {
-        Thread thread = new Thread(() -> read(hearer), "igmp");
-        thread.setDaemon(true);
-        thread.start();
+        tap.listen("igmp", (index, packet) -> read(index, packet, hearer));
     }
 
     /** The interfaces that are not heard at present. */
     Set<Integer> muted() {
-        return muted;
+        return tap.muted();
     }
 
     /** To all hosts even if it is about one group, since older Linux takes nothing else from 0.0.0.0. One thread calls it. */
@@ -68,44 +57,21 @@ final class IgmpSocket {
         }
         IgmpPackets.seal(query, from, ALL_HOSTS);
         try {
-            socket.send(query, ALL_HOSTS, interfaceIndex);
+            tap.socket.send(query, ALL_HOSTS, interfaceIndex);
         } catch (LastErrorException e) {
             LOG.debug("cannot send a query, which is as if it were lost", e);
         }
     }
 
-    private void read(Hearer hearer) {
-        for (long periodNanos = System.nanoTime(); ; ) {
-            int index = socket.receiveFromAny(heard);
-            if (System.nanoTime() - periodNanos >= PERIOD_NANOS) {
-                periodNanos = System.nanoTime();
-                inPeriod.clear();
-                mutedPeriods.replaceAll((each, left) -> left - 1);
-                if (mutedPeriods.values().removeIf(left -> left == 0)) {
-                    mute();
-                }
-            }
-            if (index == 0 || muted.contains(index)) {
-                continue;
-            }
-            List<IgmpRecord> records = IgmpRecord.allIn(heard);
-            if (inPeriod.merge(index, 1 + records.size(), Integer::sum) > MOST_IN_PERIOD) {
-                mutedPeriods.put(index, MUTED_PERIODS);
-                mute();
-            } else if (heard.limit() == PacketFilter.TAGGED_BYTES) {
-                hearer.onTagged(index);
-            } else if (!records.isEmpty()) {
-                hearer.onReport(index, records);
-            }
+    private void read(int index, ByteBuffer packet, Hearer hearer) {
+        List<IgmpRecord> records = IgmpRecord.allIn(packet);
+        if (!tap.admits(index, 1 + records.size())) {
+            return;
         }
-    }
-
-    private void mute() {
-        muted = Set.copyOf(mutedPeriods.keySet());
-        try {
-            socket.setFilter(PacketFilter.igmpExceptFrom(muted));
-        } catch (LastErrorException e) {
-            LOG.debug("the kernel takes no filter for {} interfaces, so they are dropped here", muted.size(), e);
+        if (packet.limit() == PacketFilter.TAGGED_BYTES) {
+            hearer.onTagged(index);
+        } else if (!records.isEmpty()) {
+            hearer.onReport(index, records);
         }
     }
 }

@@ -121,6 +121,15 @@ final class LineSocket implements AutoCloseable {
         return taken;
     }
 
+    /** Returns whether the port's queue has taken this one datagram. A fault shows in the stream's own sending. */
+    boolean trySendOne(long memory, int bytes) {
+        try {
+            return send(memory, bytes, Math.max(bytes, segmentBytes)) == bytes;
+        } catch (OperationFailedException | LastErrorException e) {
+            return false;
+        }
+    }
+
     /** What waits in the port's queue, with the kernel's overhead. */
     int queuedBytes() {
         ByteBuffer bytes = struct(4);

@@ -1,5 +1,10 @@
 package tv.tiercast.relay.linux;
 
+import tv.tiercast.relay.repair.RepairOutlet;
+import tv.tiercast.relay.repair.BoxRepair;
+import tv.tiercast.protocol.ts.RtcpFeedback;
+import static java.util.Objects.requireNonNull;
+import java.util.List;
 import com.sun.jna.Native;
 import com.sun.jna.Pointer;
 import java.nio.ByteBuffer;
@@ -13,7 +18,7 @@ import tv.tiercast.runtime.OperationFailedException;
 
 /**
  * One stream to one line, and what becomes of it. Each has its own socket, so that a blocked line fills no buffer but its own. A
- * socket that fails is opened again, since the machine's address or the port's MTU may have changed.
+ * socket that fails is opened again, since the machine's address or the port's MTU may have changed. Repairs come from another thread.
  */
 final class LineStream implements StreamSink {
     private static final long REOPEN_MS = 250;
@@ -24,8 +29,9 @@ final class LineStream implements StreamSink {
     private final DatagramPacker packer;
     private final IntSupplier lineKbps;
     private final StreamDrops drops;
-    private final ByteBuffer scratch;
-    private final long scratchAt;
+    private final SendBuffer scratch;
+    private final @Nullable BoxRepair repair;
+    private Runnable onClose = () -> {};
     private @Nullable LineSocket socket;
     private @Nullable String failure;
     private long failedMs;
@@ -35,23 +41,50 @@ final class LineStream implements StreamSink {
     private long takenBytes;
     private long measuredMs = nowMs();
 
-    /** @param scratch a direct buffer, which all streams of one thread share */
+    /** @param repair null unless it is in RTP */
     LineStream(
             Supplier<LineSocket> sockets,
             DatagramPacker packer,
             IntSupplier lineKbps,
             StreamDrops drops,
-            ByteBuffer scratch) {
+            SendBuffer scratch,
+            @Nullable BoxRepair repair) {
         this.sockets = sockets;
         this.packer = packer;
         this.lineKbps = lineKbps;
         this.drops = drops;
         this.scratch = scratch;
-        this.scratchAt = Pointer.nativeValue(Native.getDirectBufferPointer(scratch));
+        this.repair = repair;
+    }
+
+    synchronized void whenClosed(Runnable action) {
+        onClose = action;
+    }
+
+    synchronized void onReport(RtcpFeedback.Reception report) {
+        requireNonNull(repair).onReport(report, nowMs());
+    }
+
+    /** @param own the calling thread's */
+    synchronized void onNack(List<Integer> numbers, SendBuffer own) {
+        RepairOutlet outlet = new RepairOutlet() {
+            @Override
+            public ByteBuffer buffer() {
+                return own.bytes;
+            }
+
+            @Override
+            public boolean send(int bytes) {
+                boolean taken = socket != null && socket.trySendOne(own.at, bytes);
+                drops.onRepairTaken(taken ? bytes : 0);
+                return taken;
+            }
+        };
+        requireNonNull(repair).onNack(numbers, outlet, nowMs());
     }
 
     @Override
-    public void send(byte[] packets, int length) {
+    public synchronized void send(byte[] packets, int length) {
         try {
             if (socket == null && nowMs() >= openAtMs) {
                 openAtMs = nowMs() + REOPEN_MS;
@@ -59,8 +92,11 @@ final class LineStream implements StreamSink {
                 packer.fitInto(socket.roomBytes);
             }
             if (socket != null) {
-                int bytes = packer.pack(packets, length, scratch);
-                int taken = socket.send(scratchAt, bytes, packer.fullBytes());
+                int bytes = packer.pack(packets, length, scratch.bytes);
+                int taken = socket.send(scratch.at, bytes, packer.fullBytes());
+                if (repair != null) {
+                    repair.onSent(scratch.bytes, bytes, packer.fullBytes(), nowMs());
+                }
                 drops.onTaken(taken);
                 takenBytes += taken;
                 offeredBytes += bytes;
@@ -70,13 +106,13 @@ final class LineStream implements StreamSink {
             failedMs = failure == null ? nowMs() : failedMs;
             failure = e.getMessage();
             interrupted = true;
-            close();
+            closeSocket();
         }
     }
 
-    /** A box reports nothing, so its loss is what the port would not take, or has dropped. A fault of this machine is none. */
+    /** Its loss is what the port would not take or has dropped, or what its box reports. A fault of this machine is none. */
     @Override
-    public Measurement measure() {
+    public synchronized Measurement measure() {
         long nowMs = nowMs();
         long lostBytes = Math.min(
                 offeredBytes, offeredBytes - takenBytes + (socket == null ? 0 : drops.takeBytes(socket, nowMs)));
@@ -91,16 +127,21 @@ final class LineStream implements StreamSink {
         offeredBytes = 0;
         takenBytes = 0;
         interrupted = failure != null;
-        return seen;
+        return repair == null ? seen : repair.complete(seen, nowMs);
     }
 
     @Override
-    public Optional<String> fault() {
+    public synchronized Optional<String> fault() {
         return Optional.ofNullable(failure).filter(cause -> nowMs() - failedMs >= LASTING_MS);
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        onClose.run();
+        closeSocket();
+    }
+
+    private void closeSocket() {
         drops.close();
         if (socket != null) {
             socket.close();
@@ -108,7 +149,7 @@ final class LineStream implements StreamSink {
         }
     }
 
-    private static long nowMs() {
+    static long nowMs() {
         return System.nanoTime() / 1_000_000;
     }
 }

@@ -45,6 +45,11 @@ final class StreamDrops implements AutoCloseable {
         }
     }
 
+    /** The same from another thread, which must not use the buffer. */
+    void onRepairTaken(int bytes) {
+        missingBytes += leaving == null ? 0 : bytes;
+    }
+
     /** Since the last call, which should be about a second ago. */
     long takeBytes(LineSocket sender, long nowMs) {
         if (portDrops.getAsBoolean()) {
