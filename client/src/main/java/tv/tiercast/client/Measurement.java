@@ -9,7 +9,8 @@ package tv.tiercast.client;
  * @param burstPackets mean packets per loss burst, or 0 if unknown
  * @param recent of a stream that can be repaired. It is shown to operators, and decides nothing.
  */
-public record Measurement(int bandwidthKbps, int receivedKbps, int lossPpm, int burstPackets, RecentLoss.Figures recent) {
+public record Measurement(
+        int bandwidthKbps, int receivedKbps, int lossPpm, int burstPackets, RecentLoss.Figures recent) {
     public static final int UNKNOWN = -1;
 
     /** Only a sign of life. */

@@ -34,7 +34,7 @@ final class ReportEncoder {
             int receivedKbps,
             int lossPpm,
             int burst,
- RecentLoss.Figures recent) {
+            RecentLoss.Figures recent) {
         int at = field(into, from, Report.MEASURED_MS_FIELD_NUMBER, measuredMs);
         if (bandwidthKbps != Measurement.UNKNOWN) {
             at = field(into, at, Report.BANDWIDTH_KBPS_FIELD_NUMBER, bandwidthKbps);

@@ -97,7 +97,9 @@ public final class GroupReceiver implements ViewerListener, AutoCloseable {
     /** Of the assigned group. A paced stream cannot show what its link could carry, so that is left unknown. */
     @Override
     public synchronized Measurement measure() {
-        return assigned == null ? Measurement.NOTHING : assigned.demuxer.meter.take(nowMs()).with(assigned.demuxer.meter.recent(nowMs()));
+        return assigned == null
+                ? Measurement.NOTHING
+                : assigned.demuxer.meter.take(nowMs()).with(assigned.demuxer.meter.recent(nowMs()));
     }
 
     /** Why what arrives of the assigned group gives no picture, if it gives none: such as "it has no key frames". */

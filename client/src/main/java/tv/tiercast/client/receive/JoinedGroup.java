@@ -1,7 +1,5 @@
 package tv.tiercast.client.receive;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.GroupAddress;
 
 /** A socket that is a member of one group, and what has come of it. */
@@ -101,7 +101,8 @@ final class JoinedGroup {
                 feedback.setOption(StandardSocketOptions.IP_MULTICAST_LOOP, false);
             }
             feedback.setOption(StandardSocketOptions.IP_MULTICAST_IF, via)
-                    .send(request, new InetSocketAddress(InetAddresses.fromInteger(address.group()), (char) (address.packed() + 1)));
+                    .send(request, new InetSocketAddress(InetAddresses.fromInteger(address.group()), (char)
+                            (address.packed() + 1)));
         } catch (IOException e) {
             // It is as if the request were lost, and the picture must not stop for that.
         }

@@ -1,9 +1,9 @@
 package tv.tiercast.client.receive;
 
-import tv.tiercast.client.RecentLoss;
 import static tv.tiercast.protocol.ts.PacketReader.PACKETS_PER_DATAGRAM;
 
 import tv.tiercast.client.Measurement;
+import tv.tiercast.client.RecentLoss;
 import tv.tiercast.protocol.ts.PacketReader;
 
 /** Measures one group's rate and loss. */

@@ -59,7 +59,8 @@ final class RepairRequests {
             onRepair(data, Retransmissions.unwrap(data, length, stream), nowMs);
             return;
         }
-        if (TsDatagrams.isRtp(data, length) && TsDatagrams.hasPacketAt(data, length, TsDatagrams.firstPacketAt(data, length))) {
+        if (TsDatagrams.isRtp(data, length)
+                && TsDatagrams.hasPacketAt(data, length, TsDatagrams.firstPacketAt(data, length))) {
             follow(TsDatagrams.rtpSender(data), TsDatagrams.rtpSequence(data), nowMs);
         }
         demuxer.onDatagram(data, length, nowMs);

@@ -134,7 +134,7 @@ final class Splicer {
     /** Scrambled pictures' times are only guessed, so there the splice is between two key frames, if the old tier has one near. */
     private static boolean isReplaced(MediaFrame old, MediaFrame key) {
         long step = MediaFrame.since(key.pts(), old.pts());
-        return old.scrambled || key.scrambled
+        return (old.scrambled || key.scrambled)
                 ? step >= TimeLine.TWINS_TICKS || (old.key && TimeLine.areTwins(old.pts(), key.pts()))
                 : step >= 0;
     }

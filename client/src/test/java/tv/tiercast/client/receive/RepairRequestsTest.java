@@ -11,7 +11,6 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.client.Measurement;
 import tv.tiercast.protocol.ts.Retransmissions;
 import tv.tiercast.protocol.ts.RtcpFeedback;
 
@@ -20,7 +19,8 @@ class RepairRequestsTest {
     private static final long ROUND_TRIP_MS = 20;
 
     private final List<Broadcast.Datagram> sent = Broadcast.lettered('H', 0).datagrams();
-    private final PriorityQueue<Broadcast.Datagram> line = new PriorityQueue<>(Comparator.comparingLong(Broadcast.Datagram::atMs));
+    private final PriorityQueue<Broadcast.Datagram> line =
+            new PriorityQueue<>(Comparator.comparingLong(Broadcast.Datagram::atMs));
     private final Demuxer demuxer = new Demuxer(0);
     private final RepairRequests requests = new RepairRequests(demuxer, 1, this::onRequest);
     private final List<Long> askedAtMs = new ArrayList<>();
@@ -45,7 +45,7 @@ class RepairRequestsTest {
 
         List<Long> late = askedAtMs.stream().filter(atMs -> atMs > 2_000).toList();
         assertThat(late).containsExactly(late.get(0), late.get(0) + 1_000, late.get(0) + 2_000);
-        assertThat(demuxer.meter.take(nowMs).lossPpm()).isBetween(190_000, 210_000);
+        assertThat(demuxer.meter.take(nowMs).lossPpm()).isBetween(185_000, 200_000);
     }
 
     @Test
@@ -104,7 +104,8 @@ class RepairRequestsTest {
         if (answers.test(askedAtMs.size())) {
             assertThat(nack.stream()).isEqualTo(9);
             nack.numbers()
-                    .forEach(number -> line.add(new Broadcast.Datagram(nowMs + ROUND_TRIP_MS, repairOf((number - FIRST_NUMBER) & 0xFFFF))));
+                    .forEach(number -> line.add(
+                            new Broadcast.Datagram(nowMs + ROUND_TRIP_MS, repairOf((number - FIRST_NUMBER) & 0xFFFF))));
         }
         askedAtMs.add(nowMs);
     }

@@ -291,7 +291,7 @@ class ScrambledStreamsTest {
         for (int trial = 0; trial < 60; trial++) {
             Broadcast garbled = new Tier('L').broadcast();
             for (Broadcast.Datagram datagram :
-                    garbled.between(trial % 2 * 1_500, 4_000).datagrams()) {
+                    garbled.between(trial % 2 * 1_500L, 4_000).datagrams()) {
                 for (int i = 0; i < trial / 2; i++) {
                     datagram.bytes()[BYTES * random.nextInt(7) + random.nextInt(1, 30)] = (byte) random.nextInt();
                 }

@@ -89,8 +89,10 @@ public final class ViewerCalls {
         viewer.setDamagedS(trace.getDamage().getSeconds())
                 .setLossBeforeRepairPpm(trace.getDamage().getBeforeRepairPpm())
                 .setLossAfterRepairPpm(trace.getDamage().getAfterRepairPpm());
-        String context =
-                Explanations.lineLoss(trace.getDamage()) + Explanations.damage(trace.getDamage()) + Explanations.override(ruling) + Explanations.caveat(site);
+        String context = Explanations.lineLoss(trace.getDamage())
+                + Explanations.damage(trace.getDamage())
+                + Explanations.override(ruling)
+                + Explanations.caveat(site);
         Optional<Change> storedMove = copy.getLedger().getUnconfirmedList().stream()
                 .filter(move -> move.getViewer() == request.getViewer())
                 .findFirst();

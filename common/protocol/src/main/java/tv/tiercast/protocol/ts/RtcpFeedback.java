@@ -69,7 +69,8 @@ public record RtcpFeedback(List<Reception> receptions, List<Nack> nacks) {
             }
             out.putShort((short) first).putShort((short) following);
         }
-        return out.putInt(start, header(GENERIC_NACK, TRANSPORT_FEEDBACK, (out.position() - start) / 4 - 1)).flip();
+        return out.putInt(start, header(GENERIC_NACK, TRANSPORT_FEEDBACK, (out.position() - start) / 4 - 1))
+                .flip();
     }
 
     private static int header(int count, int type, int words) {
@@ -93,7 +94,8 @@ public record RtcpFeedback(List<Reception> receptions, List<Nack> nacks) {
             return false;
         }
         for (int at = from; at < end; at += BLOCK_BYTES) {
-            receptions.add(new Reception(part.getInt(4), part.getInt(at), part.getInt(at + 4) << 8 >> 8, part.getChar(at + 10)));
+            receptions.add(new Reception(
+                    part.getInt(4), part.getInt(at), part.getInt(at + 4) << 8 >> 8, part.getChar(at + 10)));
         }
         return true;
     }
@@ -102,7 +104,8 @@ public record RtcpFeedback(List<Reception> receptions, List<Nack> nacks) {
         if (part.limit() < 16 || part.limit() % 4 != 0) {
             return false;
         }
-        int room = MOST_NUMBERS - nacks.stream().mapToInt(earlier -> earlier.numbers.size()).sum();
+        int room = MOST_NUMBERS
+                - nacks.stream().mapToInt(earlier -> earlier.numbers.size()).sum();
         List<Integer> numbers = new ArrayList<>();
         for (int at = 12; at < part.limit(); at += 4) {
             for (int named = part.getChar(at + 2) << 1 | 1; named != 0 && numbers.size() < room; named &= named - 1) {

@@ -28,7 +28,8 @@ class RtcpFeedbackTest {
 
     @Test
     void aRequestMayComeAloneAndPadded() {
-        assertThat(parse("a1cd0004 00000007 00000009 00050000 00000004").nacks()).containsExactly(new Nack(9, List.of(5)));
+        assertThat(parse("a1cd0004 00000007 00000009 00050000 00000004").nacks())
+                .containsExactly(new Nack(9, List.of(5)));
     }
 
     @ParameterizedTest
@@ -52,18 +53,23 @@ class RtcpFeedbackTest {
     void oneDatagramNamesOnlySoManyNumbers() {
         RtcpFeedback feedback = parse(("81cd0012 00000007 00000009" + "0000ffff".repeat(16)).repeat(100));
 
-        assertThat(feedback.nacks().stream().mapToInt(nack -> nack.numbers().size()).sum()).isEqualTo(RtcpFeedback.MOST_NUMBERS);
+        assertThat(feedback.nacks().stream()
+                        .mapToInt(nack -> nack.numbers().size())
+                        .sum())
+                .isEqualTo(RtcpFeedback.MOST_NUMBERS);
     }
 
     @Test
     void aRequestIsReadAsItWasWritten() {
         Random random = new Random(1);
         for (int trial = 0; trial < 2_000; trial++) {
-            List<Integer> numbers = IntStream.iterate(65_000 + random.nextInt(600), last -> last + 1 + random.nextInt(20))
+            List<Integer> numbers = IntStream.iterate(
+                            65_000 + random.nextInt(600), last -> last + 1 + random.nextInt(20))
                     .limit(1 + random.nextInt(100))
                     .mapToObj(number -> number & 0xFFFF)
                     .toList();
-            assertThat(RtcpFeedback.parse(RtcpFeedback.request(random.nextInt(), 9, numbers)).nacks())
+            assertThat(RtcpFeedback.parse(RtcpFeedback.request(random.nextInt(), 9, numbers))
+                            .nacks())
                     .containsExactly(new Nack(9, numbers));
         }
     }
@@ -76,7 +82,8 @@ class RtcpFeedbackTest {
         for (int trial = 0; trial < 300_000; trial++) {
             byte[] mutant = Arrays.copyOf(whole, trial % 3 == 0 ? random.nextInt(whole.length + 9) : whole.length);
             for (int left = random.nextInt(5); left > 0 && mutant.length > 0; left--) {
-                mutant[random.nextInt(mutant.length)] ^= (byte) (random.nextBoolean() ? 1 << random.nextInt(8) : random.nextInt());
+                mutant[random.nextInt(mutant.length)] ^=
+                        (byte) (random.nextBoolean() ? 1 << random.nextInt(8) : random.nextInt());
             }
             read += RtcpFeedback.parse(ByteBuffer.wrap(mutant)) == null ? 0 : 1;
         }

@@ -17,7 +17,12 @@ final class LineLosses {
     void note(long viewer, FlatMessage report, long nowMs) {
         if (report.beforeRepairPpm > 0) {
             byViewer.remove(viewer);
-            byViewer.put(viewer, new Said(nowMs, Math.min(1_000_000, report.beforeRepairPpm), Math.min(1_000_000, report.afterRepairPpm)));
+            byViewer.put(
+                    viewer,
+                    new Said(
+                            nowMs,
+                            Math.min(1_000_000, report.beforeRepairPpm),
+                            Math.min(1_000_000, report.afterRepairPpm)));
             forgetOld(nowMs);
         }
     }

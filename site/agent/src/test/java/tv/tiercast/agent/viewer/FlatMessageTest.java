@@ -98,7 +98,7 @@ class FlatMessageTest {
                 report.receivedKbps,
                 report.lossPpm,
                 report.burstPackets,
-report.beforeRepairPpm,
-report.afterRepairPpm);
+                report.beforeRepairPpm,
+                report.afterRepairPpm);
     }
 }

@@ -1,11 +1,11 @@
 package tv.tiercast.forwarder.linux;
 
-import java.time.Duration;
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import com.google.common.collect.ImmutableBiMap;
 import com.google.common.collect.Maps;
+import java.time.Duration;
 import java.util.Set;
+import java.util.function.Supplier;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.runtime.OperationFailedException;
 
@@ -29,7 +29,8 @@ public final class BridgeView {
         this.bridge = LinuxBridge.requireName(bridge);
         this.uplink = LinuxBridge.requireName(uplink);
         this.netlink = new Netlink(Netlink.ROUTE);
-        this.recentSurvey = Suppliers.memoizeWithExpiration(() -> BridgeSurvey.take(netlink, bridge, uplink), Duration.ofSeconds(1));
+        this.recentSurvey = Suppliers.memoizeWithExpiration(
+                () -> BridgeSurvey.take(netlink, bridge, uplink), Duration.ofSeconds(1));
     }
 
     /** What its lines have joined. Throws {@link OperationFailedException} if that cannot be known. */

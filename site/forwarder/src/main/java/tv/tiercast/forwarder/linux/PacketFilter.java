@@ -156,7 +156,9 @@ public final class PacketFilter {
 
     private PacketFilter dropFrom(Set<Integer> interfaces) {
         op(LOAD_WORD, INTERFACE);
-        interfaces.stream().limit(1_024).forEach(index -> skipUnless(IF_EQUAL, index, 1).op(KEEP, 0));
+        interfaces.stream()
+                .limit(1_024)
+                .forEach(index -> skipUnless(IF_EQUAL, index, 1).op(KEEP, 0));
         return this;
     }
 

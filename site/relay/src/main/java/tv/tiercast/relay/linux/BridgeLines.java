@@ -1,18 +1,15 @@
 package tv.tiercast.relay.linux;
 
-import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
-import tv.tiercast.relay.repair.BoxRepair;
-import java.util.concurrent.ThreadLocalRandom;
-import java.time.Duration;
-import com.google.common.base.Suppliers;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.sun.jna.LastErrorException;
-import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
@@ -20,12 +17,14 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.linux.BridgeView;
 import tv.tiercast.forwarder.linux.PacketRing;
 import tv.tiercast.forwarder.linux.QueueDrops;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.relay.box.LinePorts;
 import tv.tiercast.relay.play.StreamSink;
+import tv.tiercast.relay.repair.BoxRepair;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 
@@ -59,7 +58,9 @@ public final class BridgeLines implements LinePorts {
         igmp = new IgmpSocket();
         ownAddress = findOwnAddress();
         BridgeView ownView = new BridgeView(bridge, uplink);
-        rtcp = new RtcpDesk(index -> indexes.lines().inverse().get(index), Suppliers.memoizeWithExpiration(() -> entriesOf(ownView), ENTRIES_LAST));
+        rtcp = new RtcpDesk(
+                index -> indexes.lines().inverse().get(index),
+                Suppliers.memoizeWithExpiration(() -> entriesOf(ownView), ENTRIES_LAST));
         rtcp.addTarget(ownAddress);
         rtcp.start();
         surveyor.every(1, SECONDS, this::survey);
@@ -141,9 +142,14 @@ public final class BridgeLines implements LinePorts {
         // The group names the sender, so that every relay is the same one to a box.
         DatagramPacker packer =
                 new DatagramPacker(address.rtp(), address.address().group(), rtpNumbers);
-        StreamDrops drops = new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index), scratch.bytes);
-        BoxRepair repair = address.rtp() ? new BoxRepair(rtcp.repairsOf(index), ThreadLocalRandom.current().nextInt()) : null;
-        LineStream stream = new LineStream(() -> new LineSocket(index, address.address()), packer, lineKbps, drops, scratch, repair);
+        StreamDrops drops =
+                new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index), scratch.bytes);
+        BoxRepair repair = address.rtp()
+                ? new BoxRepair(
+                        rtcp.repairsOf(index), ThreadLocalRandom.current().nextInt())
+                : null;
+        LineStream stream = new LineStream(
+                () -> new LineSocket(index, address.address()), packer, lineKbps, drops, scratch, repair);
         if (address.rtp()) {
             rtcp.addTarget(address.address().source());
             stream.whenClosed(rtcp.register(index, address.address().group(), stream));

@@ -1,9 +1,9 @@
 package tv.tiercast.relay.linux;
 
-import tv.tiercast.protocol.ts.Retransmissions;
 import java.nio.ByteBuffer;
 import java.util.function.IntSupplier;
 import tv.tiercast.protocol.ts.PacketReader;
+import tv.tiercast.protocol.ts.Retransmissions;
 import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.runtime.OperationFailedException;
 

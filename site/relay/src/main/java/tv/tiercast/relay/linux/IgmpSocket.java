@@ -1,19 +1,15 @@
 package tv.tiercast.relay.linux;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static tv.tiercast.forwarder.linux.IgmpPackets.IP_HEADER_BYTES;
 
 import com.sun.jna.LastErrorException;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.linux.IgmpPackets;
 import tv.tiercast.forwarder.linux.PacketFilter;
-import tv.tiercast.forwarder.linux.PacketSocket;
 import tv.tiercast.relay.box.IgmpRecord;
 
 /** Hears every interface's IGMP, and sends queries. */
@@ -27,7 +23,6 @@ final class IgmpSocket {
 
     /** Reports and their records. A home with 64 screens that all answer a query stays below it. */
     private static final int MOST_PER_SECOND = 500;
-
 
     interface Hearer {
         void onReport(int interfaceIndex, List<IgmpRecord> records);

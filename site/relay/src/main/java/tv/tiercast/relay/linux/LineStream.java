@@ -1,19 +1,18 @@
 package tv.tiercast.relay.linux;
 
-import tv.tiercast.relay.repair.RepairOutlet;
-import tv.tiercast.relay.repair.BoxRepair;
-import tv.tiercast.protocol.ts.RtcpFeedback;
 import static java.util.Objects.requireNonNull;
-import java.util.List;
-import com.sun.jna.Native;
-import com.sun.jna.Pointer;
+
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.Measurement;
+import tv.tiercast.protocol.ts.RtcpFeedback;
 import tv.tiercast.relay.play.StreamSink;
+import tv.tiercast.relay.repair.BoxRepair;
+import tv.tiercast.relay.repair.RepairOutlet;
 import tv.tiercast.runtime.OperationFailedException;
 
 /**

@@ -37,7 +37,8 @@ final class RtcpDesk implements LineTap.Reader, TierRepair.Lines {
 
     private record StreamId(int line, int sender) {}
 
-    final TierRepair tiers = new TierRepair(this, () -> ThreadLocalRandom.current().nextInt());
+    final TierRepair tiers =
+            new TierRepair(this, () -> ThreadLocalRandom.current().nextInt());
     private final Set<Integer> targets = ConcurrentHashMap.newKeySet();
     private final LineTap tap = new LineTap(muted -> PacketFilter.rtcpExceptFrom(muted, targets), MOST_PER_SECOND);
     private final Map<StreamId, LineStream> streams = new ConcurrentHashMap<>();

@@ -34,7 +34,7 @@ public final class BoxRepair {
     private long sinceReport;
     private int lossyReports;
 
-    /** @param firstNumber of the repairs, at random */
+    /** The first number of its repairs should be random. */
     public BoxRepair(LineRepairs line, int firstNumber) {
         this.line = line;
         this.resender = new Resender(line, firstNumber);
@@ -110,7 +110,9 @@ public final class BoxRepair {
             return Measurement.NOTHING.with(recent.figures(nowMs));
         }
         return new Measurement(
-                port.bandwidthKbps() == Measurement.UNKNOWN ? Measurement.UNKNOWN : Math.max(0, port.bandwidthKbps() - line.kbps(nowMs)),
+                port.bandwidthKbps() == Measurement.UNKNOWN
+                        ? Measurement.UNKNOWN
+                        : Math.max(0, port.bandwidthKbps() - line.kbps(nowMs)),
                 lossPpm == port.lossPpm() || port.receivedKbps() == Measurement.UNKNOWN
                         ? port.receivedKbps()
                         : (int) (port.receivedKbps() * (1_000_000L - lossPpm) / (1_000_000 - port.lossPpm())),

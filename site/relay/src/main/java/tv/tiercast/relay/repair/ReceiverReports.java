@@ -39,7 +39,9 @@ final class ReceiverReports {
     boolean onReport(Reception report, long nowMs) {
         int behind = (short) (nextNumber - 1 - report.highest());
         boolean follows = isHeard(nowMs);
-        if (behind < 0 || sent - behind <= runFrom || (follows && (report.reporter() != reporter || sent - behind <= reached))) {
+        if (behind < 0
+                || sent - behind <= runFrom
+                || (follows && (report.reporter() != reporter || sent - behind <= reached))) {
             return false;
         }
         if (follows) {

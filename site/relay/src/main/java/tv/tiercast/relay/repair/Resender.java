@@ -1,8 +1,8 @@
 package tv.tiercast.relay.repair;
 
-import tv.tiercast.protocol.ts.TsDatagrams;
 import java.nio.ByteBuffer;
 import tv.tiercast.protocol.ts.Retransmissions;
+import tv.tiercast.protocol.ts.TsDatagrams;
 
 /**
  * Sends one stream's datagrams to one line again. A line that is too narrow loses packets too, and repairs make that worse. So they

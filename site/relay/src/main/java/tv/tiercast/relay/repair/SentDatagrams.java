@@ -27,7 +27,8 @@ final class SentDatagrams {
 
     void add(ByteBuffer from, int at, int length, long nowMs) {
         Kept kept = null;
-        while (!oldestFirst.isEmpty() && (oldestFirst.size() == MOST || nowMs - oldestFirst.getFirst().atMs > KEEP_MS)) {
+        while (!oldestFirst.isEmpty()
+                && (oldestFirst.size() == MOST || nowMs - oldestFirst.getFirst().atMs > KEEP_MS)) {
             kept = oldestFirst.remove();
             if (kept.equals(byNumber[kept.number % MOST])) {
                 byNumber[kept.number % MOST] = null;

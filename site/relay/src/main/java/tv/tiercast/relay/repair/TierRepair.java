@@ -93,7 +93,7 @@ public final class TierRepair {
         }
     }
 
-    /** @param address the group and port of the stream, whose next port the request was sent to */
+    /** The address is the group and port of the stream, whose next port the request was sent to. */
     public void onNack(int line, long address, RtcpFeedback.Nack nack, long nowMs) {
         wanted = true;
         askedMs = nowMs;
@@ -110,7 +110,8 @@ public final class TierRepair {
             synchronized (copies) {
                 for (int number : nack.numbers()) {
                     SentDatagrams.Kept datagram = copies.kept.find(number, nowMs);
-                    boolean unused = datagram != null && service.resender.resend(datagram, copies.kept, service.outlet, nowMs);
+                    boolean unused =
+                            datagram != null && service.resender.resend(datagram, copies.kept, service.outlet, nowMs);
                 }
             }
         }

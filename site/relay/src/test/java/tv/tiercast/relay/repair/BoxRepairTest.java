@@ -53,7 +53,9 @@ class BoxRepairTest {
 
         assertThat(seen.stream().map(each -> each.bandwidthKbps() < 0 ? "-" : each.lossPpm() > 0 ? "L" : "c"))
                 .containsExactly("cccccccccLccccL----L".split(""));
-        assertThat(run(12, 0, false, 0).get(11).bandwidthKbps()).as("once the reports have ceased").isEqualTo(20_000);
+        assertThat(run(12, 0, false, 0).get(11).bandwidthKbps())
+                .as("once the reports have ceased")
+                .isEqualTo(20_000);
     }
 
     @Test
@@ -69,7 +71,12 @@ class BoxRepairTest {
     @Test
     void onlyTheLastHalfSecondIsSentAgain() {
         run(2, 0, false, 0);
-        repair.onNack(IntStream.of(-400, -200, -1, 0, 2_047).mapToObj(back -> (number + back) & 0xFFFF).toList(), outlet, nowMs);
+        repair.onNack(
+                IntStream.of(-400, -200, -1, 0, 2_047)
+                        .mapToObj(back -> (number + back) & 0xFFFF)
+                        .toList(),
+                outlet,
+                nowMs);
 
         assertThat(outlet.numbers).containsExactly((number - 200) & 0xFFFF, (number - 1) & 0xFFFF);
     }
@@ -93,7 +100,12 @@ class BoxRepairTest {
             for (int said = 0; said < 20; said++) {
                 int near = (number - random.nextInt(700) + 100) & 0xFFFF;
                 repair.onReport(new Reception(random.nextInt(2), 9, random.nextInt() >> 8, near), nowMs);
-                repair.onNack(IntStream.range(0, 99).mapToObj(i -> (near + i) & 0xFFFF).toList(), outlet, nowMs);
+                repair.onNack(
+                        IntStream.range(0, 99)
+                                .mapToObj(i -> (near + i) & 0xFFFF)
+                                .toList(),
+                        outlet,
+                        nowMs);
             }
             assertThat(run(1, 0, false, 0).get(0).recent().afterRepairPpm()).isBetween(0, 1_000_000);
         }

@@ -31,7 +31,9 @@ final class RecordedOutlet implements RepairOutlet {
 
     @Override
     public boolean send(int bytes) {
-        if (!Retransmissions.isOne(buffer.array(), bytes) || buffer.getChar(12) != buffer.getChar(15) || buffer.getInt(8) != ~9) {
+        if (!Retransmissions.isOne(buffer.array(), bytes)
+                || buffer.getChar(12) != buffer.getChar(15)
+                || buffer.getInt(8) != ~9) {
             throw new AssertionError("it is not the datagram that it claims to be");
         }
         return numbers.add((int) buffer.getChar(12));

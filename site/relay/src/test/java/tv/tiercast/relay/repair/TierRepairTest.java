@@ -29,7 +29,9 @@ class TierRepairTest implements TierRepair.Lines {
         held.remove(Map.entry(1, GROUP));
         ask(1, List.of(4));
 
-        assertThat(outlets).containsOnlyKeys(1, 2).allSatisfy((line, outlet) -> assertThat(outlet.numbers).containsExactly(3));
+        assertThat(outlets)
+                .containsOnlyKeys(1, 2)
+                .allSatisfy((line, outlet) -> assertThat(outlet.numbers).containsExactly(3));
     }
 
     @Test
@@ -59,7 +61,12 @@ class TierRepairTest implements TierRepair.Lines {
 
     private void arrive(int count) {
         for (int number = 0; number < count; number++) {
-            repair.onDatagram(GROUP.packed(), GROUP.source(), RecordedOutlet.datagram(number).array(), RecordedOutlet.BYTES, 0);
+            repair.onDatagram(
+                    GROUP.packed(),
+                    GROUP.source(),
+                    RecordedOutlet.datagram(number).array(),
+                    RecordedOutlet.BYTES,
+                    0);
         }
     }
 
