@@ -24,6 +24,8 @@ Read these first. They shaped the product most.
 - [standby](standby.md): A standby meets the owner at the forwarder, and takes over from there.
 - [key-frames](key-frames.md): Tiers are switched at key frames that the forwarder foretells, even if they are not in step.
 - [relay](relay.md): How boxes that know only IGMP get one unbroken stream, and the ways that lost.
+- [scrambled-channels](scrambled-channels.md): Frames that cannot be read keep their packets and their sender's clock.
+- [repair](repair.md): The relay answers RTCP at the line's port, and what a report may count for.
 - [runtime](runtime.md): Nodes reach the world through one interface, which is real or simulated.
 - [checker](checker.md): The checker takes the forwarder's deliveries as the truth.
 - [progress-under-a-restless-limit](progress-under-a-restless-limit.md): What bounds each loop of repairs, and which rules of the old gate the chain had lost.
@@ -41,6 +43,7 @@ Read these first. They shaped the product most.
 - [the-review-after-a-cut](the-review-after-a-cut.md): The review waits a second or so, which keeps its moves out of the storm.
 - [a-standbys-cut](a-standbys-cut.md): A standby makes a cut after 50 ms without its owner's pulse.
 - [backlog-at-the-sites](backlog-at-the-sites.md): Behind busy controllers, work waits at the sites and not in the log.
+- [sealed-datagrams](sealed-datagrams.md): Appends, receipts and revisions go by UDP, under one window for each site, and cross a congested uplink.
 - [judging-an-aged-record-again](judging-an-aged-record-again.md): Checking a late record against newer reports was built, measured and dropped.
 - [reading-the-switch-over](reading-the-switch-over.md): A second reading found limits that were really bugs.
 
@@ -81,7 +84,7 @@ Read these first. They shaped the product most.
 ## Controllers and replication
 
 - [counts-beside-each-step](counts-beside-each-step.md): The owner counts its site beside each step, so that a controller can describe it without a ledger.
-- [unlanded/blind-store](unlanded/blind-store.md): A patch in which replicas keep only bytes and fold them by themselves; what it gains, and what is left.
+- [blind-store](blind-store.md): Replicas keep a site as bytes, and fold them by themselves.
 - [record-pipeline](record-pipeline.md): How a controller batches and orders its planning.
 - [sharing-a-commit](sharing-a-commit.md): A leader's shards share a thread until it is crowded, and where a controller's CPU goes.
 - [log-layout](log-layout.md): All shards share one log, so one sync serves them all.
@@ -114,6 +117,7 @@ Read these first. They shaped the product most.
 - [reading-shapers](reading-shapers.md): Only the shapers on TV's own way count, and how a switch's rows are followed.
 - [freshness-gate](freshness-gate.md): The agent holds back a record whose measurements have expired, and asks for a mend.
 - [noticing-a-cut-off](noticing-a-cut-off.md): A site holds requests back early, and refuses them later.
+- [liveness-by-work](liveness-by-work.md): Agents ask for signs of life only when no receipt brings one, and ask a slow controller less.
 - [requests-across-restarts](requests-across-restarts.md): An agent never carries out a request that was made under another.
 - [remembering-leaves](remembering-leaves.md): The ledger keeps the keys of recent leaves, so any agent gives a retry the same answer.
 - [several-agent-failures](several-agent-failures.md): Viewers check in with every standby, and silence carries over takeovers.
@@ -157,6 +161,8 @@ Read these first. They shaped the product most.
 - [a-sites-memory](a-sites-memory.md): Small and large nodes have different JVM options.
 - [starting-a-node](starting-a-node.md): Compiler options, the class archive, and what is left of the cold start.
 - [real-time-and-spinning](real-time-and-spinning.md): Why real-time threads hung a node, and what ordinary priority costs.
+- [a-storm-on-all-cores](a-storm-on-all-cores.md): Many sites' cuts are planned side by side, sealed by the senders, and repeated unasked.
+- [serving-first](serving-first.md): Rehearsals slowed a cold start fourfold, and now rest while the machine is busy.
 - [cuts-first](cuts-first.md): A lane plans nothing while a cut waits for the forwarder.
 - [an-agents-lane-under-load](an-agents-lane-under-load.md): Where an agent's CPU goes at full size, and three goals that were missed.
 - [a-crowd-renews](a-crowd-renews.md): Renewals share a record, and what else shortened a mass wake.

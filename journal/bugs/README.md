@@ -195,6 +195,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [inherited-reports-lower-a-mate](inherited-reports-lower-a-mate.md): A takeover just after a screen gave way lowered its mate.
 - [init-awaits-no-site](init-awaits-no-site.md): `init` in place of a restore awaits no site.
 - [init-drops-standing-orders](init-drops-standing-orders.md): `init` in place of a restore dropped disabled tiers and channels' rules.
+- [inferred-reading-outlasts-a-pause](inferred-reading-outlasts-a-pause.md): A site cut to an inferred reading that was 8 s old.
 - [interrupted-add-cannot-be-repeated](interrupted-add-cannot-be-repeated.md): A repeated `cluster add` handed out half a key folder.
 - [interrupted-renewal-wedges-keys](interrupted-renewal-wedges-keys.md): An interrupted renewal left a folder that no command could mend.
 - [invented-addresses-at-a-bridge](invented-addresses-at-a-bridge.md): Invented addresses at a site that steers video.
@@ -289,6 +290,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [new-keys-ticket-is-called-forged](new-keys-ticket-is-called-forged.md): The relay called a ticket forged whose key its site had not heard of.
 - [new-number-is-never-told](new-number-is-never-told.md): A viewer is not told its new number after a takeover.
 - [new-port-is-unguarded](new-port-is-unguarded.md): A new port is unguarded until the next survey.
+- [new-viewer-unknown-to-the-standby](new-viewer-unknown-to-the-standby.md): A viewer that had just joined heard of a standby's cut a second late.
 - [nine-controllers-trial-starved-its-sites](nine-controllers-trial-starved-its-sites.md): The trial of nine controllers starved its own sites.
 - [no-cut-after-a-forwarders-restart](no-cut-after-a-forwarders-restart.md): A site with two running agents could not cut after its forwarder's restart.
 - [nobody-stands-in](nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.

@@ -2,6 +2,7 @@ package tv.tiercast.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,8 @@ public final class Redialer {
     private final Address address;
     private final Loop loop;
     private final LinkHandler handler;
+    private final LongSupplier longestRetryMs;
+    private final double jitter;
     private final Loop.Timer silenceTimer;
     private @Nullable Link link;
 
@@ -35,6 +38,20 @@ public final class Redialer {
     private boolean closed;
 
     public Redialer(Network network, Address address, Loop loop, long silenceMs, LinkHandler handler) {
+        this(network, address, loop, silenceMs, () -> LONGEST_RETRY_MS, 0, handler);
+    }
+
+    /** For a peer that has thousands of callers, which must back off further, and shorten each wait by up to a share of it. */
+    public Redialer(
+            Network network,
+            Address address,
+            Loop loop,
+            long silenceMs,
+            LongSupplier longestRetryMs,
+            double jitter,
+            LinkHandler handler) {
+        this.jitter = jitter;
+        this.longestRetryMs = longestRetryMs;
         this.network = network;
         this.address = address;
         this.loop = loop;
@@ -77,8 +94,9 @@ public final class Redialer {
 
     private void retry() {
         dialling = true;
-        loop.schedule(retryMs, MILLISECONDS, this::dial);
-        retryMs = Math.min(LONGEST_RETRY_MS, retryMs * 2);
+        retryMs = Math.min(longestRetryMs.getAsLong(), retryMs);
+        loop.schedule(Jitter.shorten(retryMs, jitter, loop.nowNanos()), MILLISECONDS, this::dial);
+        retryMs *= 2;
     }
 
     private final class Attempt implements LinkHandler {

@@ -27,7 +27,7 @@ import tv.tiercast.protocol.site.SiteRequest;
  */
 final class ChainWriter implements Tenure {
     /** A request that is planned stays pending, so none is while the site may be about to find itself cut off. */
-    static final long SILENCE_MS = SiteProtocol.UNHEARD_MS;
+    static final long SILENCE_MS = SiteProtocol.LEASE_MS / 2;
 
     /** After so many voids in a row for old measurements, the waiting requests are planned without any. */
     private static final int MAX_AGED_VOIDS = 2;
@@ -92,9 +92,7 @@ final class ChainWriter implements Tenure {
         }
         installer.installStored();
         if (installer.mayVoid()) {
-            SiteLimits.EarlyCut cut = parts.calls().isSaved() && installer.hasSentTooMuch()
-                    ? parts.limits().earlyCutOf(sent())
-                    : null;
+            SiteLimits.EarlyCut cut = earlyCut();
             if (cut != null || (installer.mustVoid() && appender.wasAnswered())) {
                 if (!appender.isWithin(VersionSpans.REPAIRING)) {
                     return Outcome.OPEN_AGAIN;
@@ -118,14 +116,14 @@ final class ChainWriter implements Tenure {
         if (owesRecord || newBudget() != null || !parkings().isEmpty()) {
             return 0;
         }
-        if (!appender.hasRoom(chain.end().size()) || room.triesAMove()) {
+        if (room.triesAMove()) {
             return Long.MAX_VALUE;
         }
         if (world.nowMs() < installer.takesDeadlinesAtMs()) {
             return installer.takesDeadlinesAtMs();
         }
         if (requests >= FULL_BATCH) {
-            return 0;
+            return interrupted ? 0 : appender.gathersUntilMs();
         }
         long dueMs = requests > 0
                 ? 0
@@ -133,6 +131,13 @@ final class ChainWriter implements Tenure {
         // Requests that a void has undone have gathered already.
         boolean replans = requests > 0 && plannedSeq > chain.end().throughSeq();
         return interrupted || replans ? dueMs : Math.max(dueMs, appender.gathersUntilMs());
+    }
+
+    /** Null if none is due. */
+    SiteLimits.@Nullable EarlyCut earlyCut() {
+        return installer.mayVoid() && parts.calls().isSaved() && installer.hasSentTooMuch()
+                ? parts.limits().earlyCutOf(sent())
+                : null;
     }
 
     /** A void follows the installs that are under way, so that a cut can share the forwarder's next sync with them. */
@@ -144,7 +149,7 @@ final class ChainWriter implements Tenure {
         Ledger parent = early != null ? early.uncut() : sent();
         long uncutLoadKbps = parent.loadKbps();
         SiteRecord.Builder record = early != null
-                ? planner.cut(parent, early.catalog(), early.budget(), world.nowMs())
+                ? planner.cut(parent, parts.draft().recordOf(early), early.budget(), world.nowMs())
                         .setEarly(true)
                 : refit(parent);
         plansBlind |= installer.agedVoids() >= MAX_AGED_VOIDS && world.nowMs() >= installer.takesDeadlinesAtMs();
@@ -303,8 +308,8 @@ final class ChainWriter implements Tenure {
         if (record.getEarly()) {
             installer.sendEarly(step.getRecord());
         }
-        chain.add(step, null);
-        appender.add(chain.endFacts().countedIn(step));
+        chain.add(step);
+        appender.add(chain.countedEnd());
         owesRecord = false;
         plannedSeq = Math.max(plannedSeq, record.getThroughSeq());
     }

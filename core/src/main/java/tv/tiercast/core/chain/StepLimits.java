@@ -6,15 +6,13 @@ import java.util.Set;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.chain.BrokenRule;
-import tv.tiercast.protocol.chain.ChainStep;
-import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
-/** What a replica demands of a step beyond a ledger's own check, so that a bad site can misplace only its own viewers. */
+/** What a replica or a {@link Rebuild} demands of a step beyond a ledger's own check, so that a bad site can misplace only its own viewers. */
 public final class StepLimits {
     /** For an opening of the largest site. A log entry must hold it. */
     public static final int MAX_STEP_BYTES = 7 << 20;
@@ -43,6 +41,9 @@ public final class StepLimits {
     /** Groups times devices. A cut's rules are laid out in a table with 16 bytes for each pair. */
     private static final int MAX_COHORTS = 1 << 20;
 
+    /** More than any ledger can have, and little enough to add up over a fleet. */
+    private static final long MAX_LOAD_KBPS = 1L << 48;
+
     private StepLimits() {}
 
     /**
@@ -50,54 +51,57 @@ public final class StepLimits {
      *
      * @param revision the newest that was committed
      */
-    static void check(ChainStep step, Chain chain, Owner owner, long revision) {
-        checkAlone(step, chain.base().site(), owner);
+    static void check(StoredStep step, StoredTail tail, Owner owner, long revision) {
+        checkAlone(step, tail.delivered().site(), owner);
         require(
-                Long.compareUnsigned(budgetOf(step).getRevision(), revision) <= 0,
+                Long.compareUnsigned(step.budget().getRevision(), revision) <= 0,
                 "its budget has a revision that was never committed");
-        if (step.hasRecord()) {
-            require(chain.tailBytes() + step.getSerializedSize() <= MAX_TAIL_BYTES, "too many bytes are not delivered");
-            checkRecord(step.getRecord(), chain, owner);
+        if (!step.isOpening()) {
+            require(tail.bytes() + step.uncountedBytes() <= MAX_TAIL_BYTES, "too many bytes are not delivered");
+            require(
+                    tail.parentOf(step).owner().equals(owner) && !step.terms().hasOwner(),
+                    "only an opening changes the owner");
+            require(tail.size() < MAX_TAIL_STEPS, "too many steps are not delivered");
         }
+    }
+
+    /** The counts are the owner's word, so they only have to be possible. */
+    static void checkCounts(SiteFacts facts) {
+        require(
+                Integer.compareUnsigned(facts.viewers(), Ledger.MAX_VIEWERS) <= 0,
+                "the site would have too many viewers");
+        require(
+                Integer.compareUnsigned(facts.parked(), facts.viewers()) <= 0
+                        && Integer.compareUnsigned(facts.rationed(), facts.viewers()) <= 0
+                        && Integer.compareUnsigned(facts.groups(), Ledger.MAX_VIEWERS) <= 0
+                        && Integer.compareUnsigned(facts.refused(), Ledger.MAX_VIEWERS) <= 0
+                        && facts.loadKbps() <= MAX_LOAD_KBPS,
+                "its counts are impossible");
+        require(facts.loadKbps() >= 0 && facts.loadKbps() <= facts.budgetKbps(), "it is over its own budget");
     }
 
     /** The part of the check that needs no chain, so that a leader can make it before it proposes the step. */
-    static void checkAlone(ChainStep step, int site, Owner owner) {
-        require(step.hasOpening() || step.hasRecord(), "it is of an unknown kind");
-        require(step.getSerializedSize() <= MAX_STEP_BYTES, "it has over " + MAX_STEP_BYTES + " bytes");
+    static void checkAlone(StoredStep step, int site, Owner owner) {
+        require(step.uncountedBytes() <= MAX_STEP_BYTES, "it has over " + MAX_STEP_BYTES + " bytes");
+        require(step.hasCounts(), "it has no counts");
+        require(step.site() == site, "it is for another site");
         require(
-                budgetOf(step).getSerializedSize() <= MAX_BUDGET_BYTES,
+                step.budget().getSerializedSize() <= MAX_BUDGET_BYTES,
                 "its budget has over " + MAX_BUDGET_BYTES + " bytes");
-        Holds holds = step.hasOpening()
-                ? step.getOpening().getHolds()
-                : step.getRecord().getHolds();
+        Holds holds = step.isOpening()
+                ? step.opening().getOpening().getHolds()
+                : step.terms().getHolds();
         require(holds.getSerializedSize() <= MAX_HOLDS_BYTES, "its holds have over " + MAX_HOLDS_BYTES + " bytes");
-        if (step.hasOpening()) {
-            checkOpening(step.getOpening(), site, owner);
-            return;
+        if (step.isOpening()) {
+            checkOpening(step.opening().getOpening(), owner);
         }
-        SiteRecord record = step.getRecord();
-        require(record.getSite() == site, "it is for another site");
-        int rows = record.getChangesCount()
-                + record.getRefusalsCount()
-                + record.getIdleLeavesCount()
-                + record.getRenewalsCount();
+    }
+
+    static void checkRows(int rows) {
         require(rows <= 2 * Ledger.MAX_VIEWERS, "it has too many rows");
-        record.getRefusalsList().forEach(StepLimits::checkKept);
-        record.getIdleLeavesList().forEach(StepLimits::checkKept);
-        record.getChangesList().forEach(change -> checkPort(change.getTicket().getPort()));
-        record.getRenewalsList()
-                .forEach(renewal -> checkPort(renewal.getTicket().getPort()));
     }
 
-    private static Budget budgetOf(ChainStep step) {
-        return step.hasOpening()
-                ? step.getOpening().getBudget()
-                : step.getRecord().getBudget();
-    }
-
-    private static void checkOpening(SiteSnapshot opening, int site, Owner owner) {
-        require(opening.getSite() == site, "it is for another site");
+    private static void checkOpening(SiteSnapshot opening, Owner owner) {
         require(opening.getOwner().equals(owner), "it names another owner");
         requireRoom(opening.getViewerCount(), opening.getDeviceNamesCount());
         opening.getDeviceNamesList().forEach(StepLimits::checkDevice);
@@ -105,16 +109,24 @@ public final class StepLimits {
         opening.getDeparturesList().forEach(StepLimits::checkKept);
     }
 
-    private static void checkRecord(SiteRecord record, Chain chain, Owner owner) {
-        Ledger parent = chain.parentOf(record);
+    /** The part of the check that needs the rows or the ledger, which a replica leaves to its readers. */
+    static void checkOn(Ledger parent, SiteRecord record) {
+        checkRows(record.getChangesCount()
+                + record.getRefusalsCount()
+                + record.getIdleLeavesCount()
+                + record.getRenewalsCount());
+        record.getRefusalsList().forEach(StepLimits::checkKept);
+        record.getIdleLeavesList().forEach(StepLimits::checkKept);
+        record.getRenewalsList()
+                .forEach(renewal -> checkPort(renewal.getTicket().getPort()));
         require(
                 !record.hasCohorts() || (long) parent.groups().limit() * parent.deviceCount() <= MAX_COHORTS,
                 "the site has too many cohorts");
-        require(parent.owner().equals(owner) && !record.hasOwner(), "only an opening changes the owner");
-        require(chain.entries().size() < MAX_TAIL_STEPS, "too many steps are not delivered");
+
         int viewers = parent.size();
         Set<String> newDevices = new HashSet<>();
         for (Change change : record.getChangesList()) {
+            checkPort(change.getTicket().getPort());
             viewers += (change.getGone() ? 0 : 1) - (parent.contains(change.getViewer()) ? 1 : 0);
             if (Priorities.isValid(change.getPriority()) && !hasDevice(parent, change.getDevice())) {
                 checkDevice(change.getDevice());
@@ -150,7 +162,7 @@ public final class StepLimits {
         require(devices <= MAX_DEVICES, "the site would have too many devices");
     }
 
-    private static void require(boolean holds, String otherwise) {
+    static void require(boolean holds, String otherwise) {
         if (!holds) {
             throw new BrokenRuleException(BrokenRule.UNFIT_STEP, otherwise);
         }

@@ -14,11 +14,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.agent.link.ControllerPort;
 import tv.tiercast.agent.link.Controllers;
 import tv.tiercast.agent.link.ForwarderLink;
 import tv.tiercast.agent.link.Pulse;
 import tv.tiercast.agent.link.SiteClock;
 import tv.tiercast.agent.site.AgentSite;
+import tv.tiercast.agent.site.CutRounds;
 import tv.tiercast.agent.site.CutsFirst;
 import tv.tiercast.agent.site.GuardedSite;
 import tv.tiercast.agent.site.LaneServices;
@@ -36,6 +38,7 @@ import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Allowance;
+import tv.tiercast.runtime.Crew;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteLogLines;
@@ -58,6 +61,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
     private final long id;
     private final Pulse pulse;
     private final CutsFirst cuts;
+    private final CutRounds rounds;
     private final Consumer<Topology> topologies;
     private List<GuardedSite> woken = new ArrayList<>();
 
@@ -75,7 +79,9 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         this.loop = loop;
         clock = new SiteClock(platform, loop);
         cuts = new CutsFirst(loop);
-        settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, catalogs)));
+        rounds = new CutRounds(settings.sites().size() > 1 ? platform.crew() : Crew.NONE, sites::get);
+        ControllerPort port = new ControllerPort(platform.network(), loop);
+        settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, port, catalogs)));
         forwarder = new ForwarderLink(clock, this);
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
         id = platform.randomLong() | 1;
@@ -193,6 +199,9 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     @Override
     public void onForwarderEvent(ForwarderEvent event) {
+        if (event.hasInstalled()) {
+            rounds.run();
+        }
         GuardedSite guarded = sites.get(event.getSite());
         if (guarded != null) {
             guarded.onForwarderEvent(event);
@@ -206,7 +215,8 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     private void start(Loop counting, LaneSettings settings, AgentSettings agent) {
         Address advertised = settings.advertise() != null ? settings.advertise() : door.address();
-        ViewerLane viewers = new ViewerLane(ladders, door, platform.network().bursts(), clock::sleptUntilMs);
+        ViewerLane viewers =
+                new ViewerLane(ladders, door, cuts.holdingFor(platform.network().bursts()), clock::sleptUntilMs);
         Allowance takeovers = new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0);
         SiteLogLines log = new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop);
         PlanningTurns turns =
@@ -228,6 +238,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
                     log,
                     this::wake,
                     cuts,
+                    rounds,
                     turns);
             group.members.stream().forEach(site -> {
                 group.guarded.add(new GuardedSite(site, sites.size() / count, services));
@@ -253,6 +264,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     /** A cut goes by no report, and does not wait for those that a stall has left unread. */
     private void advance(GuardedSite site) {
+        rounds.run();
         if (!cuts.holdsLane()) {
             door.catchUp();
         }
@@ -271,7 +283,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         viewers.calls().onTick(turns.isBehind());
         pulse.onLaneTick();
         long nowMs = clock.tick();
-        groups.forEach(group -> group.controllers.probe(nowMs));
+        groups.forEach(group -> group.controllers.ask(nowMs));
         sweep.onTick();
         door.readWaiting();
     }
@@ -294,9 +306,9 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
         private long configVersion;
 
-        LinkGroup(SiteSet members, LaneSettings settings, Loop catalogs) {
+        LinkGroup(SiteSet members, LaneSettings settings, ControllerPort port, Loop catalogs) {
             this.members = members;
-            controllers = new Controllers(platform.network(), loop, catalogs, clock, settings::route, this);
+            controllers = new Controllers(port, catalogs, clock, members, settings::route, this);
         }
 
         @Override
@@ -334,6 +346,11 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         @Override
         public void onRoutesChanged() {
             guarded.forEach(each -> each.run(AgentSite::wake));
+        }
+
+        @Override
+        public boolean onlyStandsBy() {
+            return guarded.stream().allMatch(each -> each.site().standsByALivingOwner());
         }
 
         @Override

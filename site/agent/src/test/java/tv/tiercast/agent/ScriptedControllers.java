@@ -1,6 +1,5 @@
 package tv.tiercast.agent;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,8 +15,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.chain.Declared;
+import tv.tiercast.core.chain.SiteFacts;
+import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.link.LinkState;
@@ -123,8 +125,8 @@ final class ScriptedControllers {
     long echoHeldMs;
 
     long announcedCommitMs;
-    long clockAheadMs;
     boolean busy;
+    long clockAheadMs;
     boolean served = true;
     boolean grantsClaims = true;
     boolean settlesRequests = true;
@@ -146,6 +148,7 @@ final class ScriptedControllers {
     long ownerHeardMs;
     private final Map<Link, Long> agentMs = new HashMap<>();
     private final Map<ByteString, Document> catalogs = new HashMap<>();
+    private Link ownersLink;
     private long firstBidMs;
     private long bidMs;
     long siteMinusOwnMs;
@@ -159,8 +162,6 @@ final class ScriptedControllers {
                     .listen(address, () -> loop, platform.network().paced(new Replica(addresses.size())))
                     .address());
         }
-
-        loop.every(100, MILLISECONDS, this::announce);
     }
 
     /** In each of its channels a television's goal is {@link #JOIN_KBPS}. */
@@ -317,25 +318,40 @@ final class ScriptedControllers {
     /** Each record that an owner has sent, whether or not it was stored or voided. */
     List<SiteRecord> proposed() {
         return appends.stream()
-                .flatMap(append -> append.getStepsList().stream())
+                .flatMap(append -> Steps.parsed(append.getStepsList()).stream())
                 .filter(ChainStep::hasRecord)
                 .map(ChainStep::getRecord)
                 .distinct()
                 .toList();
     }
 
+    /** A rebuild for each append would take too long, so it is kept for those that do more than extend the chain. */
+    private void followEnd(SiteAppend append) {
+        for (ChainStep step : Steps.parsed(append.getStepsList())) {
+            if (step.hasRecord()
+                    && step.getRecord().getParent() == ledger.version()
+                    && Steps.versionOf(step) <= keeper.end().version()) {
+                ledger = Chain.follow(ledger, step);
+            }
+        }
+        if (!SiteFacts.of(ledger).equals(keeper.end())) {
+            ledger = keeper.chain().end();
+        }
+    }
+
     private void store(Link link, SiteAppend append) {
-        long storedVersion = keeper.chain().end().version();
-        SiteReceipt receipt = keeper.append(append, (step, rows, before) -> {
+        long storedVersion = keeper.end().version();
+        SiteReceipt receipt = keeper.append(append, (stored, lateWallMs, before) -> {
+            ChainStep step = Steps.parse(stored.bytes());
             delivered.add(step.hasOpening() ? requestsKeptBy(step.getOpening()) : step.getRecord());
-            datedWallMs = rows.getWallMs();
+            datedWallMs = Steps.dated(step.getRecord(), lateWallMs).getWallMs();
             endedCut = step.hasEndedCut() ? step.getEndedCut() : endedCut;
         });
         send(link, ToSite.newBuilder().setReceipt(receipt));
-        ledger = keeper.chain().end();
+        followEnd(append);
         log.clear();
         log.addAll(delivered);
-        keeper.chain().tail().forEach(step -> log.add(step.getRecord()));
+        keeper.tail().forEach(step -> log.add(Steps.parse(step.bytes()).getRecord()));
         log.stream().filter(record -> record.getVersion() > storedVersion).forEach(this::noteRequests);
     }
 
@@ -370,6 +386,7 @@ final class ScriptedControllers {
 
     private void onOwner(Link link, FromSite message) {
         ownerHeardMs = loop.nowMs();
+        ownersLink = replicaOf.get(link) == leader ? link : ownersLink;
         siteMinusOwnMs = message.getNowMs() - loop.nowMs();
         keysVersionHeard = message.getKeysVersion();
         if (message.hasHello()) {
@@ -386,6 +403,7 @@ final class ScriptedControllers {
             boolean behind = summary.getKnownRevision() < keeper.declared().revision()
                     || summary.getEntryVersion() < network.getVersion();
             send(link, (behind ? standing() : ToSite.newBuilder()).setWantLinkStates(++questions));
+            surveyUntilNextSummary(link, questions);
         }
         // An answer can come long after newer ones, on a connection that a partition had stalled.
         if (message.getLinkStates().getId() > answeredQuestion) {
@@ -400,6 +418,16 @@ final class ScriptedControllers {
                             .addAllLink(states.getLinkList())
                             .build());
         }
+    }
+
+    /** An owner surveys in each period, though it sends a summary only in every fourth. */
+    private void surveyUntilNextSummary(Link link, long last) {
+        loop.schedule(SiteProtocol.SUMMARY_MS + 1, TimeUnit.MILLISECONDS, () -> {
+            if (questions == last) {
+                send(link, ToSite.newBuilder().setWantLinkStates(++questions));
+                surveyUntilNextSummary(link, questions);
+            }
+        });
     }
 
     private ToSite.Builder standing() {
@@ -502,6 +530,7 @@ final class ScriptedControllers {
                                 .setServed(served)));
         if (echoes) {
             frame.getEchoBuilder()
+                    .setControllerMs(loop.nowMs())
                     .setHeldMs(echoHeldMs)
                     .setAgentMs(echoedMs == 0 ? Math.max(0, timeOfAgentAt(link) - echoLagMs) : echoedMs);
         }
@@ -527,6 +556,10 @@ final class ScriptedControllers {
                 if (!mute.contains(id)) {
                     AgentFrame read = AgentFrame.parseFrom(frame);
                     agentMs.put(link, read.getNowMs() - loop.nowMs());
+                    if (read.hasQuestion()) {
+                        ownerHeardMs = link.equals(ownersLink) ? loop.nowMs() : ownerHeardMs;
+                        send(link, ControllerFrame.newBuilder());
+                    }
                     if (read.hasWantCatalog()) {
                         answer(link, read.getWantCatalog());
                     }

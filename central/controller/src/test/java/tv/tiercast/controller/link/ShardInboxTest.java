@@ -2,6 +2,7 @@ package tv.tiercast.controller.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.Counters;
-import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteSummary;
@@ -19,7 +19,7 @@ class ShardInboxTest {
     private static final List<FromSite> SUMMARY = List.of(
             FromSite.newBuilder().setSummary(SiteSummary.getDefaultInstance()).build());
     private static final FromSite RECORD = FromSite.newBuilder()
-            .setAppend(SiteAppend.newBuilder().addSteps(ChainStep.getDefaultInstance()))
+            .setAppend(SiteAppend.newBuilder().addSteps(ByteString.EMPTY))
             .build();
 
     private final World world = new World(1);

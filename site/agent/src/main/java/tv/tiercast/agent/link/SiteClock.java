@@ -1,6 +1,7 @@
 package tv.tiercast.agent.link;
 
 import java.util.function.LongSupplier;
+import tv.tiercast.runtime.Jitter;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SleepWatch;
@@ -38,6 +39,11 @@ public final class SiteClock {
 
     public long nowMs() {
         return nowUs() / 1_000;
+    }
+
+    /** Takes up to this share off a wait. */
+    long jitter(long ms, double share) {
+        return Jitter.shorten(ms, share, loop.nowNanos());
     }
 
     /** Unix time by the controllers' clocks, or by this machine's until one of them has been heard. */

@@ -112,6 +112,9 @@ final class SiteRecords {
         if (message.hasDeclared()) {
             steward.onDeclared(message.getDeclared(), from.framesSinceMs());
         }
+        if (message.hasGrant() || message.hasGranted()) {
+            courier.onClaimAnswered();
+        }
         if (message.hasGrant()) {
             site.lane
                     .controllers()
@@ -132,7 +135,7 @@ final class SiteRecords {
             site.observe(message.getGranted());
         }
         if (message.hasReceipt()) {
-            take(message.getReceipt(), from, nowMs);
+            take(message.getReceipt(), from);
         }
         if (message.getWantLinkStates() != 0 && site.ownership.owned()) {
             steward.reportDelivery();
@@ -148,8 +151,7 @@ final class SiteRecords {
         }
     }
 
-    private void take(SiteReceipt receipt, ControllerLink from, long nowMs) {
-        courier.onReceipt(nowMs);
+    private void take(SiteReceipt receipt, ControllerLink from) {
         if (receipt.getBroken() == BrokenRule.UNFIT_STEP || receipt.getBroken() == BrokenRule.HISTORY_LOST) {
             site.lane
                     .log()
@@ -171,7 +173,6 @@ final class SiteRecords {
                 shutOut = false;
                 fitness.onTable();
             }
-            case INSTALLED -> cuts.prepareToTell();
             case REJECTED -> onRejected(event.getRejected(), nowMs);
             case ROSTER -> witnesses.onRoster(event.getRoster(), steward.isUnbroken());
             case APPLIED -> onApplied(event.getApplied());
@@ -198,7 +199,6 @@ final class SiteRecords {
         if (nowMs >= askAgainMs) {
             takeForwarderLink(true);
         }
-        cuts.prepareToTell();
         fitness.advance(steward.tableVersion(), nowMs);
         boolean open = steward.role() == SiteSteward.Role.OWNING;
         if (open) {
@@ -218,7 +218,11 @@ final class SiteRecords {
         site.serveViewers(delivered(), !forwarderDown, nowMs);
         reports.sayHelloIfDue(nowMs);
         takeTurn();
-        cuts.countObstacles(overloaded, site.ownership.owned() || actsForOwner(), nowMs);
+        boolean onDuty = site.ownership.owned() || actsForOwner();
+        cuts.countObstacles(overloaded, onDuty, nowMs);
+        if (overloaded && onDuty && steward.obstacleToCut() == FallbackObstacle.OUT_OF_TOUCH) {
+            shard.contact().hurry(nowMs);
+        }
         tell(nowMs);
         summaryDue |= newPeriod || site.keyring.version() != reportedKeysVersion;
         boolean owesSummary = summaryDue && site.ownership.owned();
@@ -350,12 +354,29 @@ final class SiteRecords {
         inTurn = false;
     }
 
-    /** A cut does not wait for the lane's other events, and nothing is planned ahead of its other sites' cuts. */
+    /** Nothing is planned ahead of a cut, or of those of the lane's other sites. */
     private void cutIfOverloaded() {
-        if (!cuts.isUnderWay() && steward.isOverloaded() && (site.ownership.owned() || actsForOwner())) {
-            CutStage.HEARD.reachedBy(site.id);
-            steward.advance();
+        if (mustCut()) {
+            site.lane.rounds().add(site.id);
+            site.wake();
         }
+    }
+
+    private boolean mustCut() {
+        return !cuts.isUnderWay() && steward.isOverloaded() && (site.ownership.owned() || actsForOwner());
+    }
+
+    /** See {@link SiteSteward#draftCut}. Call {@link #cut} after it. */
+    Runnable draftCut() {
+        if (!mustCut()) {
+            return () -> {};
+        }
+        CutStage.HEARD.reachedBy(site.id);
+        return steward.draftCut();
+    }
+
+    void cut() {
+        steward.advance();
     }
 
     private void tell(long nowMs) {

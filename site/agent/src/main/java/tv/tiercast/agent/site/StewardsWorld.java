@@ -53,9 +53,9 @@ final class StewardsWorld implements SiteWorld {
         ShardRoute shard = site.shard();
         return new Surroundings(
                 shard.takesRequests(nowMs) ? 0 : Long.MAX_VALUE,
-                nowMs - shard.leaseRenewedMs(),
+                nowMs - shard.contact().leaseRenewedMs(),
                 shard.cutOff(nowMs),
-                shard.mayBeReadingBacklog(nowMs),
+                shard.contact().mayBeReadingBacklog(nowMs),
                 records.fitness.obstacle(nowMs) != FallbackObstacle.NO_OBSTACLE,
                 records.actsForOwner(),
                 !records.isOpen() && records.witnesses.isAnyMissing());
@@ -140,11 +140,6 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
-    public boolean isAReplicaBusy() {
-        return site.shard().isAReplicaBusy();
-    }
-
-    @Override
     public boolean outlastsReports() {
         return records.inputs.lackReports(nowMs());
     }
@@ -182,8 +177,8 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
-    public void send(SiteAppend append, boolean repeat) {
-        records.courier.sendAppend(records.reports.header(append.getClockId()).setAppend(append), repeat, nowMs());
+    public void send(SiteAppend append, Carriage carriage, boolean repeat) {
+        records.courier.sendAppend(records.reports.header(append.getClockId()).setAppend(append), carriage, repeat);
     }
 
     @Override

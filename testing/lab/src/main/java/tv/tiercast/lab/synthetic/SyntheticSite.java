@@ -1,11 +1,19 @@
 package tv.tiercast.lab.synthetic;
 
 import com.google.common.collect.Lists;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.agent.link.Controllers;
+import tv.tiercast.agent.link.ShardRoute;
+import tv.tiercast.agent.link.SummaryPace;
+import tv.tiercast.agent.site.ChainCourier;
 import tv.tiercast.core.chain.SiteSteward;
-import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -37,7 +45,6 @@ final class SyntheticSite implements SyntheticWorld {
     private static final int MOST_UNPLANNED = 128;
     private static final int JOIN_WINDOW = 256;
     private static final int BEATS_PER_HELLO = 60;
-    private static final int BEATS_PER_VITALS = 4;
     private static final long UNTIMED = Long.MIN_VALUE;
 
     final int id;
@@ -47,6 +54,12 @@ final class SyntheticSite implements SyntheticWorld {
     private final InstantForwarder forwarder = new InstantForwarder();
     private final TimedRequests requests = new TimedRequests();
     private final TimedStores stores = new TimedStores();
+    private final SummaryPace summaries = new SummaryPace();
+
+    /** The connection on which each replica has had a hello, from the owner or from a standby. */
+    private final Map<ControllerLink, Long> greeted = new HashMap<>();
+
+    private final ChainCourier courier;
     private SiteTerms.@Nullable Wanted settings;
     private long clockId;
     private long keysVersion;
@@ -63,6 +76,7 @@ final class SyntheticSite implements SyntheticWorld {
         this.audience = audience;
         this.lane = lane;
         this.beats = id;
+        this.courier = new ChainCourier(() -> lane.shardOf(id));
         this.steward = new SiteSteward(id, this);
         steward.onForwarderLink(true);
     }
@@ -86,8 +100,9 @@ final class SyntheticSite implements SyntheticWorld {
     /** Called twice a second. */
     void beat() {
         if (++beats % BEATS_PER_HELLO == 0) {
-            lane.sayHello(this);
+            greeted.clear();
         }
+        greet();
         if (isOpen()) {
             audience.survey(clockId, steward.tableVersion(), nowMs());
         }
@@ -95,17 +110,24 @@ final class SyntheticSite implements SyntheticWorld {
         sendSummary();
     }
 
-    FromSite hello() {
-        return withKept(header()).setHello(SiteHello.getDefaultInstance()).build();
+    void followRoute() {
+        if (courier.noticeNewRoute()) {
+            greet();
+            steward.onNewLeader();
+            advance();
+        }
     }
 
-    FromSite standbysHello() {
-        return hello().toBuilder().clearClockId().build();
-    }
-
-    void onNewLeader() {
-        steward.onNewLeader();
-        advance();
+    private void greet() {
+        for (Controllers agent : lane.agents()) {
+            for (ControllerLink replica : agent.shardOf(id).replicas()) {
+                if (replica.hasRoom()
+                        && !Objects.equals(greeted.put(replica, replica.connection()), replica.connection())) {
+                    FromSite.Builder hello = withKept(header()).setHello(SiteHello.getDefaultInstance());
+                    replica.send((agent.equals(lane.agents().get(0)) ? hello : hello.clearClockId()).build());
+                }
+            }
+        }
     }
 
     void zap(int channel, long dueNanos) {
@@ -130,7 +152,7 @@ final class SyntheticSite implements SyntheticWorld {
         sendSummary();
     }
 
-    void onMessage(ToSite message) {
+    void onMessage(ControllerLink from, ToSite message) {
         long revision = steward.knownRevision();
         keysVersion = Math.max(keysVersion, message.getKeys().getVersion());
         Lineup catalog = message.hasEntry() ? lane.catalog(message.getEntry().getConfigVersion()) : null;
@@ -154,9 +176,8 @@ final class SyntheticSite implements SyntheticWorld {
         }
         if (message.getWantLinkStates() != 0) {
             steward.reportDelivery();
-            lane.links()
-                    .toReplicas(header().setLinkStates(audience.linkStates().setId(message.getWantLinkStates()))
-                            .build());
+            from.send(header().setLinkStates(audience.linkStates().setId(message.getWantLinkStates()))
+                    .build());
         }
         advance();
         if (steward.knownRevision() > revision) {
@@ -203,32 +224,29 @@ final class SyntheticSite implements SyntheticWorld {
     }
 
     @Override
-    public boolean isAReplicaBusy() {
-        return lane.links().isLeaderBusy(id);
+    public long patienceMs(int bytes) {
+        return courier.patienceMs(bytes);
     }
 
     @Override
     public long diskMs() {
-        return lane.links().diskMs(id);
+        return lane.shardOf(id).diskMs();
     }
 
     @Override
     public void send(SiteClaim claim) {
-        lane.links()
-                .toLeader(withKept(header())
-                        .setClockId(claim.getOwner().getClockId())
-                        .setClaim(claim)
-                        .setAttach(Attach.newBuilder()
-                                .setViewerAddress(claim.getOwner().getViewerAddress()))
-                        .build());
+        courier.sendClaim(withKept(header())
+                .setClockId(claim.getOwner().getClockId())
+                .setClaim(claim)
+                .setAttach(Attach.newBuilder().setViewerAddress(claim.getOwner().getViewerAddress())));
     }
 
     @Override
-    public void send(SiteAppend append, boolean repeat) {
-        append.getStepsList().forEach(step -> stores.onSent(Steps.versionOf(step), lane.nowNanos()));
+    public void send(SiteAppend append, Carriage carriage, boolean repeat) {
+        append.getStepsList().forEach(step -> stores.onSent(new StoredStep(step).version(), lane.nowNanos()));
         lane.tally().appends++;
         lane.tally().repeats += repeat ? 1 : 0;
-        lane.links().toLeader(header().setAppend(append).build());
+        courier.sendAppend(header().setAppend(append), carriage, repeat);
     }
 
     @Override
@@ -331,14 +349,19 @@ final class SyntheticSite implements SyntheticWorld {
                 .setOpen(isOpen())
                 .setSentKbps(ledger.loadKbps());
         capacityKbps.ifPresent(summary::setLinkKbps);
-        if (beats % BEATS_PER_VITALS == 0 || !hasJoined()) {
+        if (summaries.takeRoutine(nowMs())) {
             summary.addVitalsBuilder().setRole("agent").setVersion(Release.VERSION);
         }
         if (isOpen() && settings != null) {
             summary.setShortage(
                     Shortage.of(settings.catalog(), ledger, measurements()).toMessage());
         }
-        lane.links().toReplicas(header().setSummary(summary).build());
+        FromSite message = header().setSummary(summary).build();
+        SummaryPace.Readers readers = summaries.take(message);
+        ShardRoute shard = lane.shardOf(id);
+        shard.replicas().stream()
+                .filter(replica -> readers.include(replica, shard.route()))
+                .forEach(replica -> replica.send(message));
     }
 
     private boolean isOpen() {
