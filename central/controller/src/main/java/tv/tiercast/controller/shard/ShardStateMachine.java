@@ -14,6 +14,7 @@ import tv.tiercast.controller.format.Formats;
 import tv.tiercast.controller.format.ImagePieces;
 import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.link.AgentOutbox;
+import tv.tiercast.controller.link.CommitRounds;
 import tv.tiercast.controller.link.HostedShard;
 import tv.tiercast.controller.link.ShardInbox;
 import tv.tiercast.controller.node.Counter;
@@ -64,21 +65,23 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     private final OwnerRollCall rollCall;
     private final Loop.Timer ticker;
     private final RecentLongest turnTimes = new RecentLongest();
+    private final EarlyWrites earlyWrites = new EarlyWrites();
     private volatile ShardPresence presence;
     private volatile long tickedMs;
     private volatile ShardGauges gauges = ShardGauges.EMPTY;
     private @Nullable ShardLeader leadership;
     private boolean removed;
 
-    public ShardStateMachine(Replica replica, NodeContext node, QueryHandler handler, Watcher watcher) {
+    public ShardStateMachine(
+            Replica replica, NodeContext node, CommitRounds rounds, QueryHandler handler, Watcher watcher) {
         this.replica = replica;
         this.node = node;
         this.watcher = watcher;
         this.post = new ShardPost(replica, node, new AgentOutbox(this::presence), this::endTurn);
         this.sites = new ShardSites(replica.shard(), post);
         this.queries = new QueryDesk(replica.loop(), handler, sites, post, () -> leadership);
+        this.inbox = new ShardInbox(replica.loop(), rounds, this::onAgentMessages, node.counters());
         this.rollCall = new OwnerRollCall(replica.shard(), sites, post);
-        this.inbox = new ShardInbox(replica.loop(), this::onAgentMessages, node.counters());
 
         this.presence = ShardPresence.newBuilder().setShard(replica.shard()).build();
         this.tickedMs = replica.loop().nowMs();
@@ -209,8 +212,11 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         if (leadership == null && replica.ready()) {
             leadership = new ShardLeader(replica, node, post, inbox);
             post.setLeading(true);
+            inbox.setLeading(true);
             node.counters().count(Counter.LEADERSHIPS_GAINED);
             tick();
+            earlyWrites.drain(post.nowMs(), this::onSiteMessage);
+            endTurn();
         }
         // Agents ask for all else. Thousands would repeat their work for each word of an election.
         if (leadership != null) {
@@ -282,6 +288,9 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             } else {
                 consider(site);
             }
+            if (leadership == null && replica.leader() == node.id()) {
+                earlyWrites.offer(origin, message, post.nowMs());
+            }
         }
         return site != null;
     }
@@ -315,6 +324,10 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         sites.setBusy(presence.getBusy());
         long tickMs = post.nowMs();
         tickedMs = tickMs;
+        earlyWrites.forgetOld(tickMs);
+        if (replica.isBehind()) {
+            return;
+        }
         post.after(0, () -> turnTimes.add(post.nowMs() - tickMs, post.nowMs()));
         boolean wantsNews = node.chronicler().wantsNews() && post.hasQuorum();
         for (StoredSite site : sites.all()) {
@@ -362,6 +375,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             leadership.end();
             leadership = null;
             post.setLeading(false);
+            inbox.setLeading(false);
             sites.known().forEach(site -> site.writes().clear());
         }
     }
