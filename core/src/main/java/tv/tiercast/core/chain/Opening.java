@@ -10,6 +10,7 @@ import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
@@ -82,19 +83,37 @@ final class Opening {
                 .build());
         // Lowering some members of a group can add to the load, so no record may follow that but the fit.
         Ledger start = source.lowerings().isEmpty() ? owned : owned.amendedBy(source.lowerings());
-        Work work = Work.opening(budgetFor.apply(start), standbysCut);
+        Budget budget = budgetFor.apply(start);
+        Work work = Work.opening(budget, standbysCut);
         UnaryOperator<Ledger> fitting = ledger -> {
             SiteRecord.Builder record = new SitePlanner().plan(ledger, catalog, new Measurements(), work, siteNowMs);
             ledger.apply(requireNonNull(record).setWallMs(wallMs).build());
             return ledger;
         };
-        Ledger opened = source.rollsForward() ? fitDoubtedLast(start, fitting) : fitting.apply(start);
+        Ledger opened = start;
+        if (fitsAsItIs(start, catalog, budget)) {
+            opened.apply(Steps.skipping(opened.site(), opened.version() + 1).toBuilder()
+                    .setBudget(budget)
+                    .setWallMs(wallMs)
+                    .build());
+        } else {
+            opened = source.rollsForward() ? fitDoubtedLast(start, fitting) : fitting.apply(start);
+        }
         Invariants.require(opened.size() == newest.size(), "an opening keeps every viewer");
         return opened.snapshot().toBuilder()
                 .setVersion(version)
                 .clearNumber()
                 .addAllNumber(Collections.nCopies(opened.size(), version))
                 .build();
+    }
+
+    /** A table that its last owner has planned for this very uplink and lineup needs no plan, which would look at every viewer. */
+    private boolean fitsAsItIs(Ledger table, Lineup catalog, Budget budget) {
+        return !source.rollsForward()
+                && newest.version() == tableVersion
+                && table.parked() == 0
+                && table.budgetKbps() == Budgets.effectiveKbps(budget)
+                && catalog.under(budget).isThatOf(table);
     }
 
     /**

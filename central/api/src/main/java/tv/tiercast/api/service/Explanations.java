@@ -99,7 +99,7 @@ final class Explanations {
                                 + " the tier's encoder or address.";
                     case Concerns.NO_PORT -> "it is not in the ports table of its site's forwarder.";
                     case "relay" ->
-                        "its site's relay is down, cannot send to it, or cannot play its tier, as when that is scrambled.";
+                        "its site's relay is down, cannot send to it, or cannot play its tier, as when that has no key frames.";
                     default -> "its port is not on the site's bridge, or does not take its group.";
                 }
                 + " See the alarm " + cause.alarm() + ".";
@@ -114,6 +114,16 @@ final class Explanations {
                         : " Its picture was damaged for " + damage.getSeconds() + " s in all, last " + damage.getAgoS()
                                 + " s ago")
                 + ": packets were lost before they reached its site, which its score leaves out.";
+    }
+
+    static String lineLoss(ViewerDamage damage) {
+        return damage.getBeforeRepairPpm() == 0
+                ? ""
+                : String.format(
+                        Locale.ROOT,
+                        " In the last 30 s it lost %.3f%% of its packets, and %.3f%% after repair.",
+                        damage.getBeforeRepairPpm() / 1e4,
+                        damage.getAfterRepairPpm() / 1e4);
     }
 
     static String override(@Nullable Priority ruling) {

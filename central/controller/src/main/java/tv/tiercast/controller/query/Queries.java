@@ -188,7 +188,7 @@ public final class Queries implements QueryHandler {
                             .setViewer(viewer)
                             .setStories(site.storiesAbout(viewer))
                             .setOnlyIfAdmitted(find.hasMembers()));
-            site.damaged().stream().filter(each -> each.getViewer() == viewer).forEach(trace::setDamage);
+            site.damaged().stream().filter(each -> each.getViewer() == viewer).forEach(trace::mergeDamage);
         }
     }
 

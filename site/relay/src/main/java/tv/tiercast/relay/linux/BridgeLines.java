@@ -2,12 +2,14 @@ package tv.tiercast.relay.linux;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.sun.jna.LastErrorException;
-import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
@@ -15,12 +17,14 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.linux.BridgeView;
 import tv.tiercast.forwarder.linux.PacketRing;
 import tv.tiercast.forwarder.linux.QueueDrops;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.relay.box.LinePorts;
 import tv.tiercast.relay.play.StreamSink;
+import tv.tiercast.relay.repair.BoxRepair;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 
@@ -30,11 +34,15 @@ public final class BridgeLines implements LinePorts {
     /** Nothing is sent to it. */
     private static final GroupAddress ANY_GROUP = new GroupAddress(0xEF00_0001_0009L, 0);
 
+    /** A line that has lost a group may get repairs of it for this long. */
+    private static final Duration ENTRIES_LAST = Duration.ofMillis(100);
+
     private final BridgeView view;
     private final PacketRing ring;
     private final IgmpSocket igmp;
+    private final RtcpDesk rtcp;
     private final QueueDrops queues = new QueueDrops();
-    private final ByteBuffer scratch = ByteBuffer.allocateDirect(1 << 16);
+    private final SendBuffer scratch = new SendBuffer();
     private volatile BridgeView.Indexes indexes;
     /** The one that streams are sent from; 0 if there is none. */
     private volatile int ownAddress;
@@ -49,6 +57,12 @@ public final class BridgeLines implements LinePorts {
         ring = new PacketRing(indexes.uplink());
         igmp = new IgmpSocket();
         ownAddress = findOwnAddress();
+        BridgeView ownView = new BridgeView(bridge, uplink);
+        rtcp = new RtcpDesk(
+                index -> indexes.lines().inverse().get(index),
+                Suppliers.memoizeWithExpiration(() -> entriesOf(ownView), ENTRIES_LAST));
+        rtcp.addTarget(ownAddress);
+        rtcp.start();
         surveyor.every(1, SECONDS, this::survey);
     }
 
@@ -79,7 +93,25 @@ public final class BridgeLines implements LinePorts {
 
     @Override
     public void tapUplink(Uplink.Tap tap) {
-        ring.showTo(tap);
+        ring.showTo(new Uplink.Tap() {
+            @Override
+            public void onDatagram(long address, int source, byte[] data, int length, boolean whole, long atUs) {
+                if (whole && rtcp.tiers.isWanted()) {
+                    rtcp.tiers.onDatagram(address, source, data, length, LineStream.nowMs());
+                }
+                tap.onDatagram(address, source, data, length, whole, atUs);
+            }
+
+            @Override
+            public void onSkipped() {
+                tap.onSkipped();
+            }
+        });
+    }
+
+    @Override
+    public void setRepairing(boolean on) {
+        rtcp.setServing(on);
     }
 
     @Override
@@ -110,8 +142,19 @@ public final class BridgeLines implements LinePorts {
         // The group names the sender, so that every relay is the same one to a box.
         DatagramPacker packer =
                 new DatagramPacker(address.rtp(), address.address().group(), rtpNumbers);
-        StreamDrops drops = new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index), scratch);
-        return new LineStream(() -> new LineSocket(index, address.address()), packer, lineKbps, drops, scratch);
+        StreamDrops drops =
+                new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index), scratch.bytes);
+        BoxRepair repair = address.rtp()
+                ? new BoxRepair(
+                        rtcp.repairsOf(index), ThreadLocalRandom.current().nextInt())
+                : null;
+        LineStream stream = new LineStream(
+                () -> new LineSocket(index, address.address()), packer, lineKbps, drops, scratch, repair);
+        if (address.rtp()) {
+            rtcp.addTarget(address.address().source());
+            stream.whenClosed(rtcp.register(index, address.address().group(), stream));
+        }
+        return stream;
     }
 
     @Override
@@ -120,6 +163,15 @@ public final class BridgeLines implements LinePorts {
         return muted.isEmpty()
                 ? Set.of()
                 : Maps.filterValues(indexes.lines(), muted::contains).keySet();
+    }
+
+    private static Set<Entry> entriesOf(BridgeView view) {
+        try {
+            return view.entriesOfRecentPorts();
+        } catch (OperationFailedException | LastErrorException e) {
+            LOG.debug("cannot tell which groups the lines hold, and repairs none", e);
+            return Set.of();
+        }
     }
 
     private int findOwnAddress() {
@@ -136,6 +188,7 @@ public final class BridgeLines implements LinePorts {
             queues.read();
             indexes = view.look();
             ownAddress = findOwnAddress();
+            rtcp.addTarget(ownAddress);
             if (indexes.uplink() != 0) {
                 ring.bindTo(indexes.uplink());
             }
