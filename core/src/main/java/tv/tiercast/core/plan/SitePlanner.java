@@ -94,6 +94,8 @@ public final class SitePlanner {
     /** It may have made room for a tier that waits to be reserved. */
     private boolean mayReserve;
 
+    private int lastRiders;
+
     public SitePlanner() {
         this(Shortcuts.ALL);
     }
@@ -126,7 +128,7 @@ public final class SitePlanner {
             }
         }
         measurements.expireRequests(siteNowMs);
-        LongList listed = measurements.takeChanges();
+        LongList listed = measurements.takeChanges(ledger.size());
         LongList changed = asExpected && fresh == wasFresh && !work.upsets(ledger, lineup) ? listed : null;
         wasFresh = fresh;
         boolean marked = holds.wasScarce() || (wasTight && changed != null);
@@ -140,7 +142,7 @@ public final class SitePlanner {
         Decision decision = decide(now, holds);
         while (decision == null) {
             survey = null;
-            now = now.with(measurements.takeChanges());
+            now = now.with(measurements.takeChanges(ledger.size()));
             decision = decide(now, holds);
         }
         Draft draft = decision.draft();
@@ -168,6 +170,7 @@ public final class SitePlanner {
         }
         long planVersion = silent ? ledger.planVersion() : ledger.planVersionAfter(record);
         expected = new Basis(planVersion, draft.loadKbps(), draft.size(), budgetKbps, lineup.version());
+        lastRiders = decision.riders();
         mayResume = !silent;
         mayReserve = !silent && budget.hasTiers() && !Reserves.of(lineup).areComplete();
         links.lines().onPlanned(silent ? ledger.version() : record.getVersion());
@@ -210,6 +213,11 @@ public final class SitePlanner {
                 .setThroughSeq(request.getSeq());
     }
 
+    /** How many of its {@link Work#mostRiders} the last plan has settled. */
+    public int lastRiders() {
+        return lastRiders;
+    }
+
     /** The caller has changed the last record, in ways that its load and size need not show. */
     public void onRecordAltered() {
         expected = null;
@@ -248,8 +256,12 @@ public final class SitePlanner {
         boolean idle = now.work.budget() == null && !draft.movesAnyone();
         if (!idle && !now.work.requests().isEmpty() && now.links.lines().areMakingRoom()) {
             rationing.raiseClaimants();
+            if (now.work.budget() == null && now.links.lines().onlyMakeRoom(draft)) {
+                return rationing.finish(rationing.admitBesideMates(now.work.requests(), now.work.frugal()));
+            }
         }
-        return rationing.finish(idle ? rationing.admit(now.work.requests(), now.work.frugal()) : 0);
+        return rationing.finish(
+                idle ? rationing.admit(now.work.requests(), now.work.frugal(), now.work.mostRiders()) : 0);
     }
 
     /** A cut, an opening or a new lineup: everyone is placed anew, and requests wait. */
@@ -278,7 +290,9 @@ public final class SitePlanner {
             return null;
         }
         if (!holds.isReviewDue(draft.ledger) && shortcuts != Shortcuts.NONE) {
-            return draft.misusesLine() ? null : new Decision(draft, new MoveReasons(Priorities.COUNT, false), settled);
+            return draft.misusesLine()
+                    ? null
+                    : new Decision(draft, new MoveReasons(Priorities.COUNT, false), settled, 0);
         }
         Rationing rationing = rationing(now, draft, holds);
         rationing.settle(false);

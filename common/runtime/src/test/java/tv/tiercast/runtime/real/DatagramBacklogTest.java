@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.runtime.Loop;
-import tv.tiercast.testing.OpenBug;
 
 class DatagramBacklogTest {
     private static final long MS = 1_000_000;
@@ -15,6 +14,8 @@ class DatagramBacklogTest {
 
     private final Queue<Runnable> timers = new ArrayDeque<>();
     private long nowNanos;
+    private boolean areRepeated = true;
+    private int handled;
     private long longestWaitNanos;
 
     private final Loop loop = Reflection.newProxy(Loop.class, (proxy, method, arguments) -> {
@@ -27,9 +28,10 @@ class DatagramBacklogTest {
 
     private record Datagram(int number, long sentNanos) {}
 
-    private final DatagramBacklog<Datagram> backlog = new DatagramBacklog<>(loop, datagram -> {
+    private final DatagramBacklog<Datagram> backlog = new DatagramBacklog<>(loop, () -> areRepeated, datagram -> {
         longestWaitNanos = Math.max(longestWaitNanos, nowNanos - datagram.sentNanos());
         nowNanos += HANDLING_NANOS;
+        handled++;
     });
 
     @Test
@@ -41,9 +43,37 @@ class DatagramBacklogTest {
     @Test
     void aDatagramIsHandledInTimeThoughTheyComeTooFastForTheLoop() {
         receiveEvery(HANDLING_NANOS);
-        OpenBug.breaks(
-                "A lane that is short of CPU leaves requests unanswered.",
-                () -> assertThat(longestWaitNanos).isLessThan(1_250 * MS)); // "pending" follows within 750 ms
+        assertThat(longestWaitNanos).isLessThan(1_250 * MS); // "pending" follows within 750 ms
+        assertThat(handled * HANDLING_NANOS).as("the time spent on them").isGreaterThan(5_000 * MS);
+    }
+
+    @Test
+    void oneThatItsSenderWillNotRepeatIsHandledHoweverLate() {
+        areRepeated = false;
+        backlog.add(new Datagram(0, 0));
+        nowNanos = 5_000 * MS;
+
+        timers.remove().run();
+
+        assertThat(handled).isOne();
+    }
+
+    @Test
+    void overdueOnesGetTwiceTheTimeOfOtherWorkBetweenItsSteps() {
+        for (int number = 0; number < DatagramBacklog.MOST_WAITING; number++) {
+            backlog.add(new Datagram(number, 0));
+        }
+        nowNanos = 300 * MS;
+        backlog.takeShare();
+        assertThat(handled).isZero();
+
+        nowNanos = 500 * MS;
+        backlog.takeShare();
+        handled = 0;
+        nowNanos += 10 * MS;
+        backlog.takeShare();
+
+        assertThat(handled * HANDLING_NANOS).isEqualTo(20 * MS);
     }
 
     private void receiveEvery(long betweenNanos) {
