@@ -195,3 +195,45 @@ There were 4 `priority` findings and 2 refusals for overload, and 4,250 sites ch
 
 1. **In the three seconds after the cut, the median request took 2.9, 1.9 and 1.0 s.** Those are 2% of all requests, so they alone fail the goal. A controller passed five shards away in that time, for a queue that all of them had.
 2. **The burst's median rose from 0.2 s to 1.1 s,** so something was full. The owners' lanes are the suspect.
+
+### With the controllers' rounds: the first clean runs
+
+These three ran once each on `cf23f867c`, in this order, on one set of machines without class archives. That build added commit rounds, a soft limit on the heap, and less traffic on the links.
+**The first `short-evening` (seed 57016) and `restarts` (seed 66950) kept every promise,** with a link for each site. The lab doubts all three as measurements, since its viewers ran 474, 1,261 and 32 ms late at p99.
+
+| p50 / p99, ms | The limit | The wait | Of that: the lab's delay | To delivery | To the answer |
+|---|---|---|---|---|---|
+| `short-evening`: all requests | 17 / 65 | 100 / 1,204 | 0.2 / 264 | 95 / 1,028 | 0.8 / 39 |
+| In calm | 16 / 49 | 35 / 1,761 | 0.1 / 104 | 34 / 1,647 | 0.2 / 9 |
+| In the burst | 17 / 52 | 157 / 885 | 0.2 / 108 | 151 / 836 | 1.9 / 43 |
+| On unstarved machines | 16 / 63 | 87 / 1,155 | 0.1 / 138 | 84 / 1,028 | 0.6 / 27 |
+| Every link halved, until viewers hold it | 0.9 / 20 for a sync | 71 / 259 | | | |
+| With two lanes in each agent (seed 63191): all requests | 14 / 78 | 67 / 2,720 | 0.2 / 1,024 | 61 / 1,499 | 0.2 / 60 |
+| In the burst | 16 / 68 | 147 / 4,096 | 0.3 / 868 | 139 / 2,949 | 0.3 / 84 |
+| Every link halved | 0.9 / 23 | 77 / 301 | | | |
+| `restarts`: all requests | 15 / 54 | 134 / 5,177 | 0.1 / 1,081 | 130 / 4,391 | 0.2 / 11 |
+| A link's cut | 0.8 / 18 | 8.4 / 88 | | | |
+| An operator's cut | 15 / 54 | 291 / 1,688 | | | |
+
+The run with two lanes had 2 `priority` findings for one viewer, and 11 refusals for overload. `restarts` refused 528 requests as cut off, and 83 sites changed agent with no fault of their own. Its restarted controllers listened after 4.2 to 5.0 s, and were ready after 5.1 to 6.8.
+
+| When the site machines had finished | Half | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| The first audience, s | 20 | 30 | 36 | It lost 17% to its host. In `restarts` the last lost 34%, and took 75 s. |
+| Every link halved, ms | 80 | 128 | 186 | It was 88% busy. |
+| The burst of 10 s, s | 10.3 | 12.6 | 13.3 | It lost 31%, and a controller 28%. |
+| Six links' storms in `restarts`, ms | 6 to 8 | 12 to 27 | 26 to 116 | Each lost 33 to 56%. |
+| Six operator's storms, ms | 59 to 792 | 265 to 1,514 | 274 to 1,734 | The two worst met a paused leader. |
+
+| Cores of the mean machine | Computing | Kernel | Disk | Idle | Stolen (most) | Threads: running (waiting for a core) |
+|---|---|---|---|---|---|---|
+| A controller in calm | 2.4 | 1.8 | 0.3 | 1.9 | 1.5 (2.8) | The collector 0.7, shards 0.7 (1.6), the history 0.4, links 0.3 (1.1), datagrams 0.3 |
+| In the burst | 3.1 | 2.8 | 0.2 | 1.1 | 0.9 (1.9) | Shards 1.1 (4.2), the collector 0.8, touching the heap 0.5, the history 0.5, datagrams 0.4, links 0.4 (2.1) |
+| Under faults | 3.7 | 2.1 | 0.2 | 1.6 | 0.5 (0.7) | Shards 0.9, the collector 0.7, compilers 0.5, links 0.4 |
+| A site machine in calm | 1.0 | 0.7 | 0.1 | 2.0 | 0.3 (1.1) | Lanes 0.5, the lab 0.3, compilers 0.1, the forwarder 0.1 |
+| In the burst | 1.2 | 0.8 | 0.1 | 1.5 | 0.3 (1.7) | Lanes 0.85, the lab 0.4, the forwarder 0.1 |
+
+1. **I was wrong about the lanes.** A second lane left the burst's median where it was. The queue is the controllers' cores: the shards' threads wait four times as long as they run, behind the collector, the heap's touching, the history and the tunnel, which takes over a core.
+2. **The soft limit traded memory for CPU.** Each controller has 3.5 GB in place of 8.4, and its collector takes 0.8 cores in place of 0.1.
+3. **A pause of one second is the worst fault.** The median request took 1 to 1.7 s for 5 to 7 s after three of the four pauses, and 100 to 400 ms after a kill. At the worst, the paused controller led every shard, and all of them went to one that had restarted 5 s before.
+4. **The second after a cut of every link still has a median of 0.9 s.**
