@@ -43,6 +43,20 @@ In the third pair the cores waited 478 and 236 s for their host, against 1 to 9 
 The lab ran up to 0.3 s late in the takeovers and 0.7 s in the wakes, and more in the starved run. Only the last two scenarios were checked, and they kept every promise.
 **A wake now drops more reports,** since requests come first while the lane is behind.
 
+A second benchmark compared the merge that landed (`4e2132df`) with its parent, which already had the lines and the rest between offers, and also sealed datagrams and blind storage. The nodes ran 10 to 16 s longer before the events. The seed was 9912, and the cores waited under 9 s for their host.
+
+| ms, in each run | Before | After | Goal |
+|---|---|---|---|
+| 50,000, the owner killed in a burst: the first answer | 938, 829, 659 | 765, 768, 677 | 200 |
+| p99 of the next 2 s | 6,265, 1,611, 1,201 | 976, 1,048, 886 | 500 |
+| 50,000 wake: p99 | 10,995, 10,688, 10,272 | 3,289, 3,878, 3,879 | 2,000 |
+| Refused, of about 24,700 | 5,651, 4,536, 4,567 | 10, 9, 11 | 0 |
+| Datagrams that the agents dropped in that run | 41,769, 60,756, 72,616 | 97,638, 122,873, 103,701 | 0 |
+| 50 sites of 667, their owner killed in calm: the first is opened; the last | 377, 303, 302; 644, 498, 517 | 269, 346, 291; 420, 495, 461 | |
+| p99 of the next 2 s | 717, 655, 554 | 606, 642, 416 | 200 |
+
+So on warm nodes with cores to spare, the rest between offers had done more than the first traces showed. At small sites the gain is within the spread.
+
 ## Where a lane's time goes
 
 These are shares of the owner's lane at 50 sites of 667, on the three cores above, before riders.

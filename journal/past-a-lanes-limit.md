@@ -21,3 +21,8 @@ A datagram that has waited 1.2 s is given up, but only where reports have their 
 
 **What is left.** With 0.18 cores that lane has under half of what its calm needs. Reading its sockets then took over half of its time, and no order of work can help. A few critical requests were still refused for overload, 11 with 0.39 cores, and we did not trace them.
 With a whole core and both compilers, 125,000 viewers at 150 sites worked such a burst off in 8 s, and nobody was refused. That run's crowd lagged 1.1 s, so it is no verdict.
+On a machine with six cores for it, the tester's script of that burst gave a verdict in one run of three, since its crowd lagged in the others, and in all three before the change. No request of the burst waited over 1.4 s for a first answer, and none was refused for overload. The script still failed, for 1,758 joins of the first audience that had waited over 2 s.
+
+## The comparison
+
+`compare` with seed 101 gave the same figures before and after all of these changes for `three-screens` and `dip`, at three sites. `half-need` took 400 Mbit/s in both, with 65.7 and 65.8% at goal, and 24.3 and 23.5 moves an hour. The mend of [a blocked ride](bugs/a-ride-that-a-mate-blocked.md) came later.
