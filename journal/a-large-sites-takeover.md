@@ -78,5 +78,7 @@ The profile is flat. Surveys that visited only changed viewers could save 5% at 
 - **The opening is 2 MB, and three processes read and write it in turn.** In the last traced run the grant came at 121 ms. The opening was sent at 409, stored at 718, and installed at 1,085. Following it into the sessions and the first plan over all viewers took 480 more.
   An opening that names the table would spare the 960 ms in the middle, and the renumbering. But controllers, the history, the forwarder's log and the checker all rely on an opening that is whole, and the controllers' storage was being rewritten, so it was not built.
   The simplest form seems a record with a new owner on the table's version, where the forwarder has run all along and no fallback stands. A replica that lacks that parent would refuse it, and get the whole.
+- **A wake is bound by its datagrams.** In a profile on the three cores, reading and answering them took over half of the lane, and the planner under a quarter. No method stood out. Each sleeper sends a report, a Hello and a Confirm, and gets two datagrams, before any request.
+  That is the case for threads that read, verify and send beside the planner, and it was not built.
 - **A request that is open at the kill is made twice,** with a check-in and a call between.
 - **At a small site each request is a record,** and wakes the lane three times.

@@ -167,6 +167,20 @@ class AssignmentAnnouncerTest {
         }
     }
 
+    @Test
+    void aNewNumberAloneIsLeftToTheCallOfAViewerThatIsAway() {
+        announcer.summonWith(Redirect.getDefaultInstance());
+        for (Session session : sessions.subList(0, 10)) {
+            session.away = session.viewer != 3;
+            session.setNumber(1);
+            announcer.oweNumber(session, true, 1000);
+        }
+
+        announcer.tell(2500);
+
+        assertThat(told).containsExactly(3L, WEB_PLAYER);
+    }
+
     private void move(Session session) {
         session.setNumber(session.number() + 1);
         announcer.owe(session);
