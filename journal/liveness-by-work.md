@@ -49,6 +49,15 @@ A model's script of a herd has three controllers of one core, with 750 links eac
 
 **The restart of all still misses.** At a first start every link is up within 10 s, with no dial wasted. After a restart, eight or nine threads of a cold JVM share the one core evenly: the compilers, the log's replay, the API, the links and the handshakes. The last shards were served 20 s after their election, and about 1,500 handshakes timed out.
 
+At 1,000 sites and 5,000 records a second, we paused one controller for 1 s and later killed another. The goal for a store's p99 is 60 ms, and it is missed. Traffic rose by about a tenth in those five seconds.
+
+| A store's p99, ms | In calm | In the second of the pause | In that of the kill, and the next |
+|---|---|---|---|
+| The first version | 7 to 18 | 183 | 232, 134 |
+| With two dials of a dead controller in its first half second and not five, and commits in rounds | 6 to 14 | 147 | 135, 10 |
+
+We did not measure those two changes apart. A pause is noticed by the other controllers only after 100 ms. We did not trace the rest, or the kill.
+
 With one controller 400 ms from the sites and the others 10, joins at its shards took 16 ms at the median and 29 at p99. A model had measured 905 and 1,235 on 0.7.0.
 
 ## Wrong guesses
@@ -66,4 +75,5 @@ With one controller 400 ms from the sites and the others 10, joins at its shards
 
 - Questions are 10,000 a second at each of three controllers, and the lease of 500 ms fixes that. A standby could borrow its owner's lease through the forwarder, which would halve it. We did not try.
 - Nothing but an answer shows a lane that a frozen machine's clocks have stood still, so that is noticed up to 200 ms and a round trip after it wakes. The forwarder's clock shows it too.
+- At full size, requests stayed slow for 5 to 7 s after a pause of 1 s, and 83 sites changed agents. In one case the paused controller had led every shard, and a cold one took them all. It did not show at 1,000 sites.
 - A controller with a slow path keeps its shards, and no alarm names it. Its sites only go round it.
