@@ -1,7 +1,7 @@
 # The journal
 
 Each note records one design decision: the problem, the options with their numbers, and why one won. A note describes the code as it was when the note was written.
-[The manual](../README.md#manual) describes the present, and [its architecture page](../docs/architecture.md#working-on-the-code) leads to the internals.
+[The manual](../README.md#manual) describes the present, and [its architecture page](../docs/internals/code.md#working-on-the-code) leads to the internals.
 
 ## Key decisions
 

@@ -1,2 +1,2 @@
-/** The scenario file of docs/scenarios.md. */
+/** The scenario file of docs/internals/scenarios.md. */
 package tv.tiercast.lab.scenario;

@@ -16,7 +16,7 @@ import tv.tiercast.lab.summary.wire.PartFigures;
 import tv.tiercast.lab.table.wire.PartTimes;
 import tv.tiercast.protocol.ledger.Reason;
 
-/** A run's figures, worked out from its history alone. docs/summary.md defines each key. */
+/** A run's figures, worked out from its history alone. docs/internals/summary.md defines each key. */
 public final class Summary {
     /** In a history's folder, the figures of the parts that lie on other machines. */
     public static final String FIGURES_FILE = "elsewhere.figures";

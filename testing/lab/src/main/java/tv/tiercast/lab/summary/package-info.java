@@ -1,2 +1,2 @@
-/** Works out the figures of docs/summary.md from a history. Start at {@code Summary}. */
+/** Works out the figures of docs/internals/summary.md from a history. Start at {@code Summary}. */
 package tv.tiercast.lab.summary;

@@ -14,7 +14,7 @@ import tv.tiercast.lab.table.wire.PartTimes;
 
 /**
  * A summary says how long viewers waited, and this says why: how far each wait is from the limit of the run's own machines,
- * which machines finished each phase last, and what all of them were doing. docs/summary.md defines each key.
+ * which machines finished each phase last, and what all of them were doing. docs/internals/summary.md defines each key.
  */
 public final class TimeTable {
     private final ObjectNode json = JsonNodeFactory.instance.objectNode();
