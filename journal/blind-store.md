@@ -11,7 +11,7 @@ git apply --3way journal/unlanded/blind-store.patch
 
 The plan had the owner write snapshots, the leader check each off its loop and log a verdict, and the history's process keep the stories and an index of viewers. The patch has none of that. **Each replica folds its own bytes.**
 
-1. `ChainKeeper` checks a step by [its counts](../counts-beside-each-step.md), and keeps it in `StoredTail`. Once delivered, it is appended to the pages of `SiteBytes`.
+1. `ChainKeeper` checks a step by [its counts](counts-beside-each-step.md), and keeps it in `StoredTail`. Once delivered, it is appended to the pages of `SiteBytes`.
 2. `Rebuild`, in `core`, makes the ledgers from a snapshot, the pages and the tail. Openings, queries, the history's copies and folds all use it.
 3. When the pages are twice the snapshot's size, a `Fold` runs on a loop of its own. It makes the next snapshot, and brings the viewers' stories up to date on the way (`StoryReplay`).
 4. A query for a site or a viewer copies no bytes on the shard's loop. `Replies` rebuilds the answer on the API's thread. `KnownViewers` tells which sites may have a viewer.

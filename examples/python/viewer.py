@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A Tiercast viewer in the standard library alone. It follows docs/internals/viewer-protocol.md."""
+"""A Tiercast viewer in the standard library alone. It follows docs/viewer-protocol.md."""
 
 import argparse
 import contextlib

@@ -1,4 +1,4 @@
-"""The client's encoding, against the test vectors of docs/internals/viewer-protocol.md and of the SipHash paper."""
+"""The client's encoding, against the test vectors of docs/viewer-protocol.md and of the SipHash paper."""
 
 import unittest
 

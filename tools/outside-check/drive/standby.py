@@ -1,4 +1,4 @@
-"""A viewer's check-ins with its site's standbys, by "The standby" in docs/internals/viewer-protocol.md."""
+"""A viewer's check-ins with its site's standbys, by "The standby" in docs/viewer-protocol.md."""
 
 from __future__ import annotations
 

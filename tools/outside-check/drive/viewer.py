@@ -1,4 +1,4 @@
-"""One viewer, as docs/internals/viewer-protocol.md describes it. It does what it is told and records everything."""
+"""One viewer, as docs/viewer-protocol.md describes it. It does what it is told and records everything."""
 
 import network
 from drive import wire

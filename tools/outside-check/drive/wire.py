@@ -1,4 +1,4 @@
-"""Just enough protobuf, SipHash-2-4 and datagram framing, from docs/internals/viewer-protocol.md."""
+"""Just enough protobuf, SipHash-2-4 and datagram framing, from docs/viewer-protocol.md."""
 
 import base64
 import struct
