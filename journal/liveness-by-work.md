@@ -24,6 +24,7 @@ The design came from a model's prototype of the store, in which asking one keepe
 | The handshakes' cryptography runs on its own threads, through the TLS engine's delegated tasks | [The first attempt](a-herd-of-handshakes.md) began handshakes in turn on the links' loops, and gained nothing, since presences filled those. A silent stranger takes no place in this queue either. |
 
 An owner that is not heard used to be replaced after 3 to 5 s, and now is after half a second. In return, a lane that comes out of a stall complains after about 300 ms and not 150, since nothing waits in its sockets.
+An owner that only datagrams reach complains too, once its links have lagged for 1.75 s. At first only the controllers judged that, which took 10 to 11 s.
 
 ## Measured
 

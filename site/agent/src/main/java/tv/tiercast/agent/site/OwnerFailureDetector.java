@@ -96,7 +96,8 @@ final class OwnerFailureDetector implements AgentAddresses {
             ownerGone = owner == null;
             passedOver = !ownership.owned() && colleagues.nextInLine() != null && !colleagues.isNextInLine(lane.id());
         }
-        complaintMs = owner == null || owner.getInTouch() ? NEVER : Math.min(complaintMs, nowMs);
+        complaintMs =
+                owner == null || (owner.getInTouch() && !owner.getUnheard()) ? NEVER : Math.min(complaintMs, nowMs);
         boolean alive = colleagues != null && colleagues.isAlive(lane.id());
         aliveSinceMs = alive ? Math.min(aliveSinceMs, nowMs) : NEVER;
         toUs = ownership.owned() ? redirect(lane.viewerAddress(), ownership.epoch()) : null;
@@ -246,7 +247,7 @@ final class OwnerFailureDetector implements AgentAddresses {
 
     /** Whether the owner cannot hear the controllers, though we have all along. An answer to us then settles it. */
     private boolean ownerComplains() {
-        return complaintMs != NEVER && hearing.servedForMs() >= SERVED_MS;
+        return complaintMs != NEVER && Math.min(hearing.servedForMs(), hearing.heardForMs()) >= SERVED_MS;
     }
 
     boolean lacksAnswerSinceComplaint() {
