@@ -17,7 +17,7 @@ final class SoftHeapLimit {
     private static final String OPTION = "SoftMaxHeapSize";
 
     /** For a burst's garbage of about two seconds. */
-    private static final long LEAST_ROOM_BYTES = 384 << 20;
+    private static final long LEAST_ROOM_BYTES = 640 << 20;
 
     private SoftHeapLimit() {}
 
