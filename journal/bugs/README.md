@@ -4,6 +4,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 
 - [a-request-ends-the-doubt-about-loss](a-request-ends-the-doubt-about-loss.md): A request blames a viewer for loss that is in doubt.
 - [a-request-unshares-a-loss](a-request-unshares-a-loss.md): A neighbour's slow request made a shared loss count as the others' own.
+- [a-ride-that-a-mate-blocked](a-ride-that-a-mate-blocked.md): A screen was lowered because its mate stood in its way.
 - [accepted-changes-test-races-an-expiry](accepted-changes-test-races-an-expiry.md): `AcceptedChangesTest` races a tier's expiry.
 - [add-takes-anothers-port](add-takes-anothers-port.md): `cluster add` took a port of another controller.
 - [address-text-ignored](address-text-ignored.md): A changed `address_text` was ignored with 200.
@@ -339,6 +340,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [own-loss-under-the-peak-strands-viewers](own-loss-under-the-peak-strands-viewers.md): Own loss just above a shared one strands viewers on the lowest tier.
 - [own-overflow-under-the-peak-is-never-lowered](own-overflow-under-the-peak-is-never-lowered.md): An overflow that a quarter of the viewers have is never lowered.
 - [owner-cut-from-viewers-drops-them](owner-cut-from-viewers-drops-them.md): An owner that its viewers could not reach dropped them all.
+- [owner-with-a-cut-under-way-refills-nothing](owner-with-a-cut-under-way-refills-nothing.md): A cut-off site stayed dark behind a forwarder's old disk.
 - [paced-screen-is-lowered-out-of-turn](paced-screen-is-lowered-out-of-turn.md): When a mixed line shrank, the paced critical screen was lowered first.
 - [paced-viewers-climb-into-an-overflow](paced-viewers-climb-into-an-overflow.md): Paced viewers are tried ever higher into an overflow.
 - [paced-viewers-still-climb](paced-viewers-still-climb.md): Paced viewers still climb after a quiet second or a restart.

@@ -199,7 +199,7 @@ public final class ChainKeeper {
             watcher.accept(step, lateWallMs, before);
         };
         SiteReceipt.Builder receipt =
-                SiteReceipt.newBuilder().setAsker(append.getClockId()).setInquiry(append.getInquiry());
+                SiteReceipt.newBuilder().setAsker(append.getClockId()).setSentMs(append.getSentMs());
 
         if (isFromFormerOwner(append)) {
             return receipt.setBroken(BrokenRule.NOT_THE_OWNER).setOwner(granted).build();

@@ -27,7 +27,7 @@ import tv.tiercast.protocol.site.SiteRequest;
  */
 final class ChainWriter implements Tenure {
     /** A request that is planned stays pending, so none is while the site may be about to find itself cut off. */
-    static final long SILENCE_MS = SiteProtocol.UNHEARD_MS;
+    static final long SILENCE_MS = SiteProtocol.LEASE_MS / 2;
 
     /** After so many voids in a row for old measurements, the waiting requests are planned without any. */
     private static final int MAX_AGED_VOIDS = 2;
@@ -42,6 +42,7 @@ final class ChainWriter implements Tenure {
     private final TailInstaller installer;
     private final SitePlanner planner = new SitePlanner();
     private final SwitchRoom room = new SwitchRoom();
+    private final TailRiders riders = new TailRiders();
     /** The last turn ended with work left, which has gathered long enough. */
     private boolean interrupted;
 
@@ -116,14 +117,14 @@ final class ChainWriter implements Tenure {
         if (owesRecord || newBudget() != null || !parkings().isEmpty()) {
             return 0;
         }
-        if (!appender.hasRoom(chain.end().size()) || room.triesAMove()) {
+        if (riders.room(chain) == 0 || room.triesAMove()) {
             return Long.MAX_VALUE;
         }
         if (world.nowMs() < installer.takesDeadlinesAtMs()) {
             return installer.takesDeadlinesAtMs();
         }
         if (requests >= FULL_BATCH) {
-            return 0;
+            return interrupted ? 0 : appender.gathersUntilMs();
         }
         long dueMs = requests > 0
                 ? 0
@@ -154,6 +155,7 @@ final class ChainWriter implements Tenure {
                 : refit(parent);
         plansBlind |= installer.agedVoids() >= MAX_AGED_VOIDS && world.nowMs() >= installer.takesDeadlinesAtMs();
         write(record, parent.version());
+        riders.onVoided(parent.version());
         installer.onVoided(uncutLoadKbps);
         if (early == null) {
             // The next waits for its receipt, so a site that is cut off does not use its versions up.
@@ -193,7 +195,7 @@ final class ChainWriter implements Tenure {
                         chain.end().version());
                 continue;
             }
-            Work work = new Work(unplanned(), newBudget());
+            Work work = new Work(unplanned(), newBudget(), riders.room(chain));
             plansBlind &= !work.requests().isEmpty();
             SiteRecord.Builder record =
                     room.isShort(world.nowMs()) ? planWithinTheSwitch(work, catalog) : plan(work, catalog);
@@ -201,6 +203,7 @@ final class ChainWriter implements Tenure {
                 break;
             }
             write(record == null ? SiteRecord.newBuilder() : record, chain.end().version());
+            riders.onPlanned(chain.end().version(), planner.lastRiders());
         }
         interrupted = false;
     }

@@ -5,15 +5,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.agent.link.ControllerPort;
 import tv.tiercast.agent.link.Controllers;
 import tv.tiercast.agent.link.ForwarderLink;
 import tv.tiercast.agent.link.Pulse;
@@ -49,6 +52,9 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     private static final long VIEWERS_TAKEN_OVER_PER_S = 5_000;
 
+    /** A site plans only if it has just heard the controllers, so a lane that is behind must look at its sockets between sites. */
+    private static final long WOKEN_SLICE_NANOS = 10_000_000;
+
     private final Platform platform;
     private final Loop loop;
     private final SiteClock clock;
@@ -62,7 +68,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
     private final CutsFirst cuts;
     private final CutRounds rounds;
     private final Consumer<Topology> topologies;
-    private List<GuardedSite> woken = new ArrayList<>();
+    private final Queue<GuardedSite> woken = new ArrayDeque<>();
 
     AgentLane(
             Platform platform,
@@ -79,7 +85,8 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         clock = new SiteClock(platform, loop);
         cuts = new CutsFirst(loop);
         rounds = new CutRounds(settings.sites().size() > 1 ? platform.crew() : Crew.NONE, sites::get);
-        settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, catalogs)));
+        ControllerPort port = new ControllerPort(platform.network(), loop);
+        settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, port, catalogs)));
         forwarder = new ForwarderLink(clock, this);
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
         id = platform.randomLong() | 1;
@@ -271,17 +278,22 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     private void advanceWoken() {
         // A site that wakes itself again waits for the next turn.
-        List<GuardedSite> due = woken;
-        woken = new ArrayList<>();
-        due.forEach(this::advance);
+        long endNanos = loop.nowNanos() + WOKEN_SLICE_NANOS;
+        for (int due = woken.size(); due > 0 && (loop.nowNanos() - endNanos < 0 || cuts.holdsLane()); due--) {
+            advance(woken.element());
+            woken.remove();
+        }
         flush(clock.nowMs());
+        if (!woken.isEmpty()) {
+            loop.execute(this::advanceWoken);
+        }
     }
 
     private void tick(ViewerLane viewers, PlanningTurns turns, SiteSweep sweep) {
         viewers.calls().onTick(turns.isBehind());
         pulse.onLaneTick();
         long nowMs = clock.tick();
-        groups.forEach(group -> group.controllers.probe(nowMs));
+        groups.forEach(group -> group.controllers.ask(nowMs));
         sweep.onTick();
         door.readWaiting();
     }
@@ -304,9 +316,9 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
         private long configVersion;
 
-        LinkGroup(SiteSet members, LaneSettings settings, Loop catalogs) {
+        LinkGroup(SiteSet members, LaneSettings settings, ControllerPort port, Loop catalogs) {
             this.members = members;
-            controllers = new Controllers(platform.network(), loop, catalogs, clock, settings::route, this);
+            controllers = new Controllers(port, catalogs, clock, members, settings::route, this);
         }
 
         @Override
@@ -344,6 +356,11 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         @Override
         public void onRoutesChanged() {
             guarded.forEach(each -> each.run(AgentSite::wake));
+        }
+
+        @Override
+        public boolean onlyStandsBy() {
+            return guarded.stream().allMatch(each -> each.site().standsByALivingOwner());
         }
 
         @Override

@@ -28,8 +28,13 @@ import tv.tiercast.runtime.CutStage;
 
 /** Passes a site's events to its {@link SiteSteward}, and tells viewers what that has delivered. */
 final class SiteRecords {
-    /** The planner takes these in the order of their arrival, so they are few enough for it to take in some milliseconds. */
+    /**
+     * So many requests, and one for so many viewers, may wait for the planner. It takes them in the order of their arrival, so
+     * they are only about what a busy lane plans in one turn.
+     */
     private static final int MOST_UNPLANNED = 128;
+
+    private static final int VIEWERS_PER_UNPLANNED = 64;
 
     /** Counting a shortage looks at every viewer, so a larger site does it less often. */
     private static final long RECOUNT_MS_PER_VIEWER = 3;
@@ -101,7 +106,9 @@ final class SiteRecords {
 
     long lastSeqAllowed() {
         Chain chain = steward.chain();
-        return chain == null ? 0 : chain.end().throughSeq() + MOST_UNPLANNED;
+        return chain == null
+                ? 0
+                : chain.end().throughSeq() + MOST_UNPLANNED + chain.end().size() / VIEWERS_PER_UNPLANNED;
     }
 
     void take(ControllerLink from, ToSite message, long nowMs) {
@@ -111,6 +118,9 @@ final class SiteRecords {
         }
         if (message.hasDeclared()) {
             steward.onDeclared(message.getDeclared(), from.framesSinceMs());
+        }
+        if (message.hasGrant() || message.hasGranted()) {
+            courier.onClaimAnswered();
         }
         if (message.hasGrant()) {
             site.lane
@@ -132,7 +142,7 @@ final class SiteRecords {
             site.observe(message.getGranted());
         }
         if (message.hasReceipt()) {
-            take(message.getReceipt(), from, nowMs);
+            take(message.getReceipt(), from);
         }
         if (message.getWantLinkStates() != 0 && site.ownership.owned()) {
             steward.reportDelivery();
@@ -148,8 +158,7 @@ final class SiteRecords {
         }
     }
 
-    private void take(SiteReceipt receipt, ControllerLink from, long nowMs) {
-        courier.onReceipt(nowMs);
+    private void take(SiteReceipt receipt, ControllerLink from) {
         if (receipt.getBroken() == BrokenRule.UNFIT_STEP || receipt.getBroken() == BrokenRule.HISTORY_LOST) {
             site.lane
                     .log()
@@ -216,7 +225,11 @@ final class SiteRecords {
         site.serveViewers(delivered(), !forwarderDown, nowMs);
         reports.sayHelloIfDue(nowMs);
         takeTurn();
-        cuts.countObstacles(overloaded, site.ownership.owned() || actsForOwner(), nowMs);
+        boolean onDuty = site.ownership.owned() || actsForOwner();
+        cuts.countObstacles(overloaded, onDuty, nowMs);
+        if (overloaded && onDuty && steward.obstacleToCut() == FallbackObstacle.OUT_OF_TOUCH) {
+            shard.contact().hurry(nowMs);
+        }
         tell(nowMs);
         summaryDue |= newPeriod || site.keyring.version() != reportedKeysVersion;
         boolean owesSummary = summaryDue && site.ownership.owned();

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.simulation;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import tv.tiercast.simulator.SimNetwork.DatagramFaults;
 
 /**
  * Draws a plot from a seed: a few small sites with tight budgets, and faults. Each seed uses only
@@ -68,7 +70,18 @@ public final class Plotter {
         while (mix != Mix.STALLS && mix != Mix.SLOW && random.nextInt(5) == 0) {
             script.add(script.moment(), script.length(), clockFault());
         }
-        return new Plot(seed, fleet + script.toYaml(), shards, ladders(), twists);
+        return new Plot(seed, fleet + script.toYaml(), shards, ladders(), twists, posts());
+    }
+
+    /** The checker excuses nothing for these. */
+    private DatagramFaults posts() {
+        return random.nextBoolean()
+                ? DatagramFaults.NONE
+                : new DatagramFaults(
+                        random.nextDouble(0.05),
+                        random.nextDouble(0.1),
+                        random.nextDouble(0.05),
+                        Duration.ofMillis(random.nextBoolean() ? 30 : 3_000));
     }
 
     private List<Twist> addFaults() {
