@@ -41,8 +41,10 @@ public final class ControllerCommand implements Runnable {
     /** With room for garbage, at some 700 viewers a site. */
     private static final long HEAP_BYTES_PER_SITE = 200_000;
 
-    /** What a burst in a shortage makes the heap grow to. Taking that memory only then would stall the disk and the shards. */
-    private static final long HEAP_BYTES_PER_VIEWER = 500;
+    /** The most that a burst makes the heap grow to, within its soft limit. Taking that memory only then would stall the disk and the shards. */
+    private static final long HEAP_BYTES_PER_VIEWER = 2_500;
+
+    private final SoftHeapLimit softLimit = new SoftHeapLimit(Runtime.getRuntime().maxMemory());
 
     @Spec
     private CommandSpec spec;
@@ -88,7 +90,7 @@ public final class ControllerCommand implements Runnable {
         HistorySettings kept = historyOptions.settings(data);
         HeapHeadroom headroom = HeapHeadroom.keep();
         WarmStart.beside(RealPlatform::loadLibraries);
-        WarmStart.beside(SoftHeapLimit::follow);
+        WarmStart.beside(softLimit::follow);
         WarmStart.beside(() -> WarmStart.loadModuleOf(ClusterSettings.class));
         Credentials credentials = Credentials.load(keys);
         int id = ClusterInit.controllerId(keys, credentials);
@@ -128,7 +130,7 @@ public final class ControllerCommand implements Runnable {
             ApiServer.start(node, history, credentials, keys, bind == null ? listed : new Address(bind, listed.port()));
             ReadyFile.announce(spec, "API at " + listed);
             long sites = node.operator().settings().getConfig().getSitesCount();
-            headroom.expect(() -> Math.max(HEAP_BYTES_PER_SITE * sites, HEAP_BYTES_PER_VIEWER * node.viewers()));
+            headroom.expect(() -> Math.max(HEAP_BYTES_PER_SITE * sites, Math.min(HEAP_BYTES_PER_VIEWER * node.viewers(), softLimit.bytes() / 4 * 5)));
             WarmStart.begin(ControllerNode.class, ClusterSettings.class);
         } catch (RuntimeException e) {
             platform.fail("the API did not start", e);

@@ -7,41 +7,67 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
 import javax.management.NotificationEmitter;
+import javax.management.NotificationListener;
 
 /**
- * Keeps a controller's heap near what it holds. ZGC fills whatever room it is given before it collects, and what a controller
- * holds is large arrays, which cost a collection little. So the soft limit follows the heap's size after each collection. The heap
- * may still pass it, up to the hard one. An operator's own soft limit stands. See journal/blind-store.md.
+ * Gives a controller's garbage as much room as keeps collections cheap, and no more, since ZGC fills all the room that it has.
+ * The soft limit is what the heap held after the last collection, plus a room that grows whenever collections take over a tenth
+ * of the time. It never shrinks, as the memory is kept anyway. An operator's own soft limit stands. See journal/blind-store.md.
  */
 final class SoftHeapLimit {
     private static final String OPTION = "SoftMaxHeapSize";
+    private static final long FIRST_ROOM_BYTES = 640 << 20;
 
-    /** For a burst's garbage of about two seconds. */
-    private static final long LEAST_ROOM_BYTES = 640 << 20;
+    /** Collections that are this far apart come from the timer, and more room would not spare them. */
+    private static final long SELDOM_MS = 9_000;
 
-    private SoftHeapLimit() {}
+    private final long maxBytes;
+    private long roomBytes = FIRST_ROOM_BYTES;
+    private long lastAtMs;
+    private long lastSpentMs;
+    private volatile long bytes;
 
-    static void follow() {
+    SoftHeapLimit(long maxBytes) {
+        this.maxBytes = maxBytes;
+        this.bytes = Math.min(FIRST_ROOM_BYTES, maxBytes / 2);
+    }
+
+    /** Any thread may call it. */
+    long bytes() {
+        return bytes;
+    }
+
+    /** Sets the JVM's limit from now on. */
+    void follow() {
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        VMOption.Origin origin = jvm.getVMOption(OPTION).getOrigin();
-        if (origin != VMOption.Origin.DEFAULT && origin != VMOption.Origin.ERGONOMIC) {
+        VMOption option = jvm.getVMOption(OPTION);
+        if (option.getOrigin() != VMOption.Origin.DEFAULT && option.getOrigin() != VMOption.Origin.ERGONOMIC) {
+            bytes = Long.parseLong(option.getValue());
             return;
         }
-        Runnable set = () -> jvm.setVMOption(
-                OPTION, Long.toString(of(heldBytes(), Runtime.getRuntime().maxMemory())));
-        set.run();
+        jvm.setVMOption(OPTION, Long.toString(bytes));
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
-            if (collector instanceof NotificationEmitter emitter
-                    && !collector.getName().contains("Pauses")) {
-                emitter.addNotificationListener((notification, unused) -> set.run(), null, null);
+            // Where ZGC has generations, they bound the garbage by themselves, and only a major cycle shows what is held.
+            if (collector instanceof NotificationEmitter emitter && collector.getName().matches("ZGC (Major )?Cycles")) {
+                NotificationListener listener = (notification, unused) -> {
+                    onCollected(heldBytes(), collector.getCollectionTime(), ManagementFactory.getRuntimeMXBean().getUptime());
+                    jvm.setVMOption(OPTION, Long.toString(bytes));
+                };
+                emitter.addNotificationListener(listener, null, null);
             }
         }
     }
 
-    /** Half of what is free stays for a storm. */
-    static long of(long heldBytes, long maxBytes) {
-        long roomy = heldBytes + Math.max(LEAST_ROOM_BYTES, heldBytes / 2);
-        return Math.min(roomy, (heldBytes + maxBytes) / 2);
+    /** @param spentMs on all collections so far */
+    void onCollected(long heldBytes, long spentMs, long atMs) {
+        long apartMs = atMs - lastAtMs;
+        if (apartMs < SELDOM_MS && 10 * (spentMs - lastSpentMs) > apartMs) {
+            roomBytes = Math.min(maxBytes, roomBytes + roomBytes / 2);
+        }
+        lastAtMs = atMs;
+        lastSpentMs = spentMs;
+        // Half of what is free stays for a storm.
+        bytes = Math.min(heldBytes + roomBytes, (heldBytes + maxBytes) / 2);
     }
 
     private static long heldBytes() {

@@ -2,13 +2,43 @@ package tv.tiercast.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 class SoftHeapLimitTest {
-    @ParameterizedTest
-    @CsvSource({"0, 24000, 640", "600, 24000, 1240", "2000, 24000, 3000", "100, 300, 200", "300, 300, 300"})
-    void itLeavesRoomForGarbageAndStaysWithinTheHardLimit(long heldMb, long maxMb, long softMb) {
-        assertThat(SoftHeapLimit.of(heldMb << 20, maxMb << 20) >> 20).isEqualTo(softMb);
+    private static final long MB = 1 << 20;
+
+    private final SoftHeapLimit limit = new SoftHeapLimit(16_000 * MB);
+    private long spentMs;
+    private long atMs;
+
+    @Test
+    void cheapOrTimedCollectionsGetNoMoreRoom() {
+        collect(100, 2_000);
+        collect(2_000, 10_000);
+
+        assertThat(limit.bytes()).isEqualTo((500 + 640) * MB);
+    }
+
+    @Test
+    void dearOnesGetMoreForGood() {
+        collect(1_000, 2_000);
+        collect(100, 10_000);
+
+        assertThat(limit.bytes()).isEqualTo((500 + 960) * MB);
+    }
+
+    @Test
+    void halfOfWhatIsFreeStaysFree() {
+        for (int times = 0; times < 200; times++) {
+            collect(1_000, 1_000);
+        }
+
+        assertThat(limit.bytes()).isEqualTo(8_250 * MB);
+    }
+
+    private void collect(long tookMs, long apartMs) {
+        spentMs += tookMs;
+        atMs += apartMs;
+        limit.onCollected(500 * MB, spentMs, atMs);
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import tv.tiercast.core.ledger.Ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
@@ -56,5 +57,7 @@ class BadSiteFuzzTest {
         assertThat(new ChainKeeper(kept).chain().end().loadKbps())
                 .isEqualTo(keeper.chain().end().loadKbps())
                 .isNotNegative();
+        Ledger folded = new Rebuild(keeper.beginFold()).delivered();
+        assertThat(Ledger.fromSnapshot(folded.snapshot()).loadKbps()).isEqualTo(folded.loadKbps());
     }
 }

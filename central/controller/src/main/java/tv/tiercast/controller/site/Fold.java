@@ -1,5 +1,7 @@
 package tv.tiercast.controller.site;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.story.FoldedStories;
@@ -32,6 +34,8 @@ final class Fold implements Runnable {
         }
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(Fold.class);
+
     final int pages;
     final long epoch;
     final int knownMark;
@@ -50,10 +54,18 @@ final class Fold implements Runnable {
     @Override
     public void run() {
         StoredChain steps = chain;
-        if (steps != null) {
+        if (steps == null) {
+            return;
+        }
+        try {
             StoryReplay replay = new StoryReplay(stories);
             Rebuild rebuilt = new Rebuild(steps, replay);
             result = Result.of(rebuilt.delivered(), replay.history(), rebuilt.flaw());
+        } catch (RuntimeException e) {
+            // Stopping would stop every replica, and again at each start. The owner opens its site again.
+            LOG.error("A site's fold has failed, and its steps are left out", e);
+            long[] viewers = stories.viewersWith(SiteSnapshot.getDefaultInstance());
+            result = new Result(steps.getSnapshot(), stories, viewers, e.toString());
         }
     }
 

@@ -1,5 +1,7 @@
 package tv.tiercast.controller.site;
 
+import com.google.protobuf.ByteString;
+import tv.tiercast.controller.operator.SavedStories;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -66,6 +68,23 @@ class SiteFoldsTest {
         stuck.forEach(Runnable::run);
 
         assertThat(folds.tick(stuck::add, 20_000, 1)).isNull();
+        assertThat(keeper.chain().base().snapshot()).isEqualTo(ledger.snapshot());
+    }
+
+    @Test
+    void aFoldThatFailsMakesTheOwnerOpenItsSiteAgain() {
+        SavedStories cutShort = SavedStories.newBuilder().setPlacings(ByteString.copyFrom(new byte[] {1})).build();
+        ledger.apply(SiteRecord.newBuilder()
+                .setVersion(ledger.version() + 1)
+                .addChanges(Change.newBuilder().setViewer(1).setChannel(1).setKbps(100).setPriority(Priority.BASIC).setDevice("tv"))
+                .build());
+        keeper.endFold(0, ledger.snapshot().toByteString());
+        SiteFolds damaged = new SiteFolds(keeper, SiteImage.newBuilder().setStories(cutShort).build());
+
+        assertThat(damaged.tick(Runnable::run, 0, 1)).isNull();
+        assertThat(damaged.tick(Runnable::run, 400_000, 1)).isNotNull();
+
+        assertThat(damaged.isFlawed()).isTrue();
         assertThat(keeper.chain().base().snapshot()).isEqualTo(ledger.snapshot());
     }
 
