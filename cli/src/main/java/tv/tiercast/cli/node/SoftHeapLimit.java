@@ -47,8 +47,8 @@ final class SoftHeapLimit {
         }
         jvm.setVMOption(OPTION, Long.toString(bytes));
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
-            // Where ZGC has generations, they bound the garbage by themselves, and only a major cycle shows what is held.
-            if (collector instanceof NotificationEmitter emitter && collector.getName().matches("ZGC (Major )?Cycles")) {
+            // Where ZGC has generations, only a major cycle shows what is held.
+            if (collector instanceof NotificationEmitter emitter && collector.getName().matches(".*(?<!Minor) Cycles")) {
                 NotificationListener listener = (notification, unused) -> {
                     onCollected(heldBytes(), collector.getCollectionTime(), ManagementFactory.getRuntimeMXBean().getUptime());
                     jvm.setVMOption(OPTION, Long.toString(bytes));
