@@ -44,7 +44,8 @@ public final class ControllerCommand implements Runnable {
     /** The most that a burst makes the heap grow to, within its soft limit. Taking that memory only then would stall the disk and the shards. */
     private static final long HEAP_BYTES_PER_VIEWER = 2_500;
 
-    private final SoftHeapLimit softLimit = new SoftHeapLimit(Runtime.getRuntime().maxMemory());
+    private final SoftHeapLimit softLimit =
+            new SoftHeapLimit(Runtime.getRuntime().maxMemory());
 
     @Spec
     private CommandSpec spec;
@@ -130,7 +131,9 @@ public final class ControllerCommand implements Runnable {
             ApiServer.start(node, history, credentials, keys, bind == null ? listed : new Address(bind, listed.port()));
             ReadyFile.announce(spec, "API at " + listed);
             long sites = node.operator().settings().getConfig().getSitesCount();
-            headroom.expect(() -> Math.max(HEAP_BYTES_PER_SITE * sites, Math.min(HEAP_BYTES_PER_VIEWER * node.viewers(), softLimit.bytes() / 4 * 5)));
+            headroom.expect(() -> Math.max(
+                    HEAP_BYTES_PER_SITE * sites,
+                    Math.min(HEAP_BYTES_PER_VIEWER * node.viewers(), softLimit.bytes() / 4 * 5)));
             WarmStart.begin(ControllerNode.class, ClusterSettings.class);
         } catch (RuntimeException e) {
             platform.fail("the API did not start", e);

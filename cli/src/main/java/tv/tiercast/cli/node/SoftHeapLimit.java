@@ -1,5 +1,6 @@
 package tv.tiercast.cli.node;
 
+import com.sun.management.GarbageCollectionNotificationInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
 import java.lang.management.GarbageCollectorMXBean;
@@ -8,6 +9,7 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
 import javax.management.NotificationEmitter;
 import javax.management.NotificationListener;
+import javax.management.openmbean.CompositeData;
 
 /**
  * Gives a controller's garbage as much room as keeps collections cheap, and no more, since ZGC fills all the room that it has.
@@ -17,9 +19,6 @@ import javax.management.NotificationListener;
 final class SoftHeapLimit {
     private static final String OPTION = "SoftMaxHeapSize";
     private static final long FIRST_ROOM_BYTES = 640 << 20;
-
-    /** Collections that are this far apart come from the timer, and more room would not spare them. */
-    private static final long SELDOM_MS = 9_000;
 
     private final long maxBytes;
     private long roomBytes = FIRST_ROOM_BYTES;
@@ -48,9 +47,16 @@ final class SoftHeapLimit {
         jvm.setVMOption(OPTION, Long.toString(bytes));
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
             // Where ZGC has generations, only a major cycle shows what is held.
-            if (collector instanceof NotificationEmitter emitter && collector.getName().matches(".*(?<!Minor) Cycles")) {
+            if (collector instanceof NotificationEmitter emitter
+                    && collector.getName().matches(".*(?<!Minor) Cycles")) {
                 NotificationListener listener = (notification, unused) -> {
-                    onCollected(heldBytes(), collector.getCollectionTime(), ManagementFactory.getRuntimeMXBean().getUptime());
+                    String cause = GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData())
+                            .getGcCause();
+                    onCollected(
+                            cause.startsWith("Allocation") || cause.equals("High Usage"),
+                            heldBytes(),
+                            collector.getCollectionTime(),
+                            ManagementFactory.getRuntimeMXBean().getUptime());
                     jvm.setVMOption(OPTION, Long.toString(bytes));
                 };
                 emitter.addNotificationListener(listener, null, null);
@@ -58,10 +64,13 @@ final class SoftHeapLimit {
         }
     }
 
-    /** @param spentMs on all collections so far */
-    void onCollected(long heldBytes, long spentMs, long atMs) {
+    /**
+     * @param forRoom lack of room has caused it, and not the timer or the start
+     * @param spentMs on all collections so far
+     */
+    void onCollected(boolean forRoom, long heldBytes, long spentMs, long atMs) {
         long apartMs = atMs - lastAtMs;
-        if (apartMs < SELDOM_MS && 10 * (spentMs - lastSpentMs) > apartMs) {
+        if (forRoom && 10 * (spentMs - lastSpentMs) > apartMs) {
             roomBytes = Math.min(maxBytes, roomBytes + roomBytes / 2);
         }
         lastAtMs = atMs;

@@ -13,16 +13,16 @@ class SoftHeapLimitTest {
 
     @Test
     void cheapOrTimedCollectionsGetNoMoreRoom() {
-        collect(100, 2_000);
-        collect(2_000, 10_000);
+        collect(true, 100, 2_000);
+        collect(false, 2_000, 10_000);
 
         assertThat(limit.bytes()).isEqualTo((500 + 640) * MB);
     }
 
     @Test
     void dearOnesGetMoreForGood() {
-        collect(1_000, 2_000);
-        collect(100, 10_000);
+        collect(true, 1_000, 2_000);
+        collect(true, 100, 10_000);
 
         assertThat(limit.bytes()).isEqualTo((500 + 960) * MB);
     }
@@ -30,15 +30,15 @@ class SoftHeapLimitTest {
     @Test
     void halfOfWhatIsFreeStaysFree() {
         for (int times = 0; times < 200; times++) {
-            collect(1_000, 1_000);
+            collect(true, 1_000, 1_000);
         }
 
         assertThat(limit.bytes()).isEqualTo(8_250 * MB);
     }
 
-    private void collect(long tookMs, long apartMs) {
+    private void collect(boolean forRoom, long tookMs, long apartMs) {
         spentMs += tookMs;
         atMs += apartMs;
-        limit.onCollected(500 * MB, spentMs, atMs);
+        limit.onCollected(forRoom, 500 * MB, spentMs, atMs);
     }
 }

@@ -1,12 +1,12 @@
 package tv.tiercast.core.chain;
 
-import tv.tiercast.core.ledger.Ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.Seeds;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.chain.SiteAppend;

@@ -1,9 +1,9 @@
 package tv.tiercast.controller.site;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.story.FoldedStories;
 import tv.tiercast.controller.story.StoryReplay;
 import tv.tiercast.controller.story.ViewerHistory;

@@ -1,12 +1,12 @@
 package tv.tiercast.controller.site;
 
-import com.google.protobuf.ByteString;
-import tv.tiercast.controller.operator.SavedStories;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.controller.operator.SavedStories;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.chain.SiteFacts;
@@ -73,13 +73,21 @@ class SiteFoldsTest {
 
     @Test
     void aFoldThatFailsMakesTheOwnerOpenItsSiteAgain() {
-        SavedStories cutShort = SavedStories.newBuilder().setPlacings(ByteString.copyFrom(new byte[] {1})).build();
+        SavedStories cutShort = SavedStories.newBuilder()
+                .setPlacings(ByteString.copyFrom(new byte[] {1}))
+                .build();
         ledger.apply(SiteRecord.newBuilder()
                 .setVersion(ledger.version() + 1)
-                .addChanges(Change.newBuilder().setViewer(1).setChannel(1).setKbps(100).setPriority(Priority.BASIC).setDevice("tv"))
+                .addChanges(Change.newBuilder()
+                        .setViewer(1)
+                        .setChannel(1)
+                        .setKbps(100)
+                        .setPriority(Priority.BASIC)
+                        .setDevice("tv"))
                 .build());
         keeper.endFold(0, ledger.snapshot().toByteString());
-        SiteFolds damaged = new SiteFolds(keeper, SiteImage.newBuilder().setStories(cutShort).build());
+        SiteFolds damaged = new SiteFolds(
+                keeper, SiteImage.newBuilder().setStories(cutShort).build());
 
         assertThat(damaged.tick(Runnable::run, 0, 1)).isNull();
         assertThat(damaged.tick(Runnable::run, 400_000, 1)).isNotNull();
