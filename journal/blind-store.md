@@ -82,11 +82,11 @@ The history's process took 0.08 to 0.14 cores in calm there, once it had compile
 
 ### The heap
 
-With ledgers gone, a controller at full size still grew to 8.4 GB. ZGC fills its soft limit before it collects, and that was half of the hard one. `SoftHeapLimit` now sets it after each collection to what is held and half as much again, with at least 640 MB of room.
+With ledgers gone, a controller at full size still grew to 8.4 GB. ZGC fills its soft limit before it collects, and that was half of the hard one. I first set it after each collection to what is held, plus a fixed room.
 
 One controller on its own had 2 million viewers at 3,000 synthetic sites on ten links, and a burst of 30 s. It shared three cores with its history and the sites, which were full in the burst. These are single runs with data in memory, and under 0.5 s stolen.
 
-| | With ledgers | Room of 384 MB | Room of 640 MB (kept) |
+| | With ledgers | Room of 384 MB | Room of 640 MB |
 |---|---|---|---|
 | Memory (PSS), MB | 6,129 | 1,076 | 1,260 |
 | Cores in calm, at 12,800 records a second | 0.66 to 0.87 | 0.64 to 0.75 | 0.63 to 0.72 |
@@ -97,7 +97,23 @@ One controller on its own had 2 million viewers at 3,000 synthetic sites on ten 
 | Seconds between collections then | | About 1 | About 2 |
 
 **Memory fell to a fifth, but the whole controller's CPU for a record did not fall, and these starved bursts were slower.** The older build also lacks some changes to the sites' code, which took more of the shared cores in the newer one.
-@WHY@
+I did not trace that. Collections and folds probably cost what the loops had gained.
+
+**The fixed room was wrong.** At full size, with 6,000 links and 384 MB of room, the collector ran all the time, on 0.7 to 0.85 cores of each controller where it had taken 0.1, and each still had 3.5 GB. I had assumed that a heap of large arrays is cheap to collect, and had measured it only on ten links.
+
+So `SoftHeapLimit` now grows the room by half whenever a collection for lack of room has taken over a tenth of the time since the last. A first version also counted the collections of a JVM's start, and grew fivefold before any viewer came. These two single runs have the datagrams and liveness of today.
+
+| One controller, 2 million viewers | The first version, on four cores of its own, 20 links | As kept, on the three shared cores |
+|---|---|---|
+| Memory (PSS); held after a collection, MB | 3,976; 298 to 750 | 3,428; 402 to 656 |
+| Seconds between collections | 5 to 10 | 8 to 11 |
+| Cores in calm; in the burst | 1.2 to 1.4; 2.2 | 0.8 to 0.9; 0.8 to 1.0 |
+| Records a second in the burst | 80,900 | 21,700, with the sites starved |
+| A store's p50 / p99 in calm; in the burst, ms | 1.0 / 5.7; 3.2 / 92 | 11 / 255; 38 / 1,260 |
+| Stolen, s | 2.4 | 0.9 |
+
+It has not run at full size. **So the goal of 1.5 GB is given up for CPU, and what stands in the way is garbage:** about 190 MB a second in calm, which a collector without generations pays for by marking the whole heap. Before the datagrams, no one place made over a fifth of it: parsing the sites' messages 14 to 19%, reading steps three times at the leader 7 to 13%, the history's notes 4 to 7%, and copies of frames and entries most of the rest. An operator who is short of memory can set `-XX:SoftMaxHeapSize`. Generational ZGC is the next thing to try.
+The goals of 4 cores for three controllers and a p99 of 8 ms are not met either: one controller alone takes 2.2 cores in the burst.
 
 ### Queries
 
@@ -145,6 +161,7 @@ Three answers change.
 - The name of a generated message must not change, or every checkout's next build fails on the stale class.
 - An owner's chain has its steps without counts, and a replica's with them. Both must measure a tail alike, or a replica takes for delivered what its owner may still void.
 - Leaving the counts out of that measure left them without a bound. The tester filled a replica's heap through an unknown field in them.
+- A fold that threw would have stopped every replica, at each start. It now counts as a flaw. No input is known to cause one.
 - Unread rows now reach the history. One bad row spoiled the minute of every shard there, and now spoils only its own shard's.
 - A test that failed with the first version was [a bug in the client](bugs/new-viewer-unknown-to-the-standby.md).
 
