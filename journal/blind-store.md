@@ -112,7 +112,7 @@ So `SoftHeapLimit` now grows the room by half whenever a collection for lack of 
 | A store's p50 / p99 in calm; in the burst, ms | 1.0 / 5.7; 3.2 / 92 | 11 / 255; 38 / 1,260 |
 | Stolen, s | 2.4 | 0.9 |
 
-It has not run at full size. **So the goal of 1.5 GB is given up for CPU, and what stands in the way is garbage:** about 190 MB a second in calm, which a collector without generations pays for by marking the whole heap. Before the datagrams, no one place made over a fifth of it: parsing the sites' messages 14 to 19%, reading steps three times at the leader 7 to 13%, the history's notes 4 to 7%, and copies of frames and entries most of the rest. An operator who is short of memory can set `-XX:SoftMaxHeapSize`. Generational ZGC is the next thing to try.
+It has not run at full size. **So the goal of 1.5 GB is given up for CPU, and what stands in the way is garbage:** about 190 MB a second in calm, which a collector without generations pays for by marking the whole heap. Before the datagrams, no one place made over a fifth of it: parsing the sites' messages 14 to 19%, reading steps three times at the leader 7 to 13%, the history's notes 4 to 7%, and dozens of smaller ones the rest. An operator who is short of memory can set `-XX:SoftMaxHeapSize`. Generational ZGC is the next thing to try.
 The goals of 4 cores for three controllers and a p99 of 8 ms are not met either: one controller alone takes 2.2 cores in the burst.
 
 ### Queries
