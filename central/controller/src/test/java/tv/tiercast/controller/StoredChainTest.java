@@ -1,5 +1,6 @@
 package tv.tiercast.controller;
 
+import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -67,6 +68,21 @@ class StoredChainTest {
         assertThat(agent.sendersOf(message -> message.hasGrant() || message.hasReceipt()))
                 .containsOnly(agent.follower());
         assertThat(cluster.ledger(0, 1).size()).isEqualTo(30);
+    }
+
+    @Test
+    void aLeaderThatItsSitesKeepGoingRoundRaisesAnAlarm() {
+        BooleanSupplier alarm = () -> cluster.operator(agent.leader()).health().stream()
+                .anyMatch(check -> check.name().equals("site_path") && !check.passing());
+        agent.relay = agent.follower();
+        cluster.run(9_000);
+        assertThat(alarm.getAsBoolean()).isFalse();
+        cluster.run(2_000);
+        assertThat(alarm.getAsBoolean()).isTrue();
+
+        agent.relay = null;
+        cluster.run(5_000);
+        assertThat(alarm.getAsBoolean()).isFalse();
     }
 
     @Test

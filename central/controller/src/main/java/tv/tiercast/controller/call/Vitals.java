@@ -79,6 +79,7 @@ public record Vitals(
                 .toList();
         long faults = node.counters().get(Counter.RECORDS_REJECTED);
         long offsetMs = node.clock().offsetMs();
+        long avoiding = sumOverLed(ShardGauges::avoidingSites);
         return List.of(
                 check("directory", true, status.directory().served(), whyNoDirectory()),
                 check("shards", true, unserved.isEmpty(), "shards without a quorum from here: " + unserved),
@@ -94,6 +95,11 @@ public record Vitals(
                         false,
                         !cluster.hasHungDisk(),
                         "its disk has not finished a write in " + DiskWatch.HUNG_S + " s"),
+                check(
+                        "site_path",
+                        false,
+                        2 * avoiding <= sumOverLed(ShardGauges::connectedSites),
+                        avoiding + " of the sites that it leads reach it only through other controllers"),
                 check(
                         "needs_peer",
                         false,

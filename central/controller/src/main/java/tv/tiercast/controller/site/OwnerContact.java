@@ -18,6 +18,9 @@ final class OwnerContact {
     /** A lane may outlive its part at one site, so its link speaks for that only so long after the site's own word. */
     private static final long LINK_VOUCHES_MS = 5 * SiteProtocol.IDLE_SUMMARY_MS / 2;
 
+    /** Far longer than an election, in which any owner may take a relay. */
+    private static final long LASTING_DETOUR_MS = 10_000;
+
     private final SiteHost host;
     private final ClockOffset offset = new ClockOffset(SLEPT_AFTER_MS);
     private final MissedCuts missedCuts = new MissedCuts();
@@ -28,6 +31,7 @@ final class OwnerContact {
     private long heardMs;
     private long ownWordMs;
     private long relayedUntilMs = Long.MIN_VALUE;
+    private long detourSinceMs = Long.MAX_VALUE;
     private long summarySiteMs = Long.MIN_VALUE;
     private SiteSummary summary = SiteSummary.getDefaultInstance();
 
@@ -81,7 +85,9 @@ final class OwnerContact {
         if (origin.link() != null) {
             way = origin;
             ownWordMs = heardMs;
+            detourSinceMs = message.hasAppend() ? Long.MAX_VALUE : detourSinceMs;
         } else {
+            detourSinceMs = isOnDetour() ? detourSinceMs : heardMs;
             relay = origin;
             relayedUntilMs = heardMs + AgentFeeds.RELAY_MS;
         }
@@ -104,6 +110,16 @@ final class OwnerContact {
 
     boolean isRelayed() {
         return host.nowMs() < relayedUntilMs;
+    }
+
+    /** Whether it has long written only through other replicas. */
+    boolean avoidsThisReplica() {
+        return isOnDetour() && host.nowMs() - detourSinceMs >= LASTING_DETOUR_MS;
+    }
+
+    /** An idle owner's messages are a summary apart. */
+    private boolean isOnDetour() {
+        return detourSinceMs != Long.MAX_VALUE && host.nowMs() < relayedUntilMs + SiteProtocol.IDLE_SUMMARY_MS;
     }
 
     boolean isHeard() {

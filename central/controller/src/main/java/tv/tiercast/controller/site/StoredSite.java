@@ -239,6 +239,11 @@ public final class StoredSite implements SiteView {
         agents.repeatRevision(link);
     }
 
+    /** Whether its owner finds no good way to this replica, and has long gone through the others. */
+    public boolean avoidsThisReplica() {
+        return owner.avoidsThisReplica();
+    }
+
     public boolean isConnected() {
         return owner.isConnected();
     }

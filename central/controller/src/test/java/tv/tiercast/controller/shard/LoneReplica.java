@@ -16,6 +16,7 @@ final class LoneReplica implements Replica, Loop {
             new PriorityQueue<>(Comparator.comparingLong(Task::atNanos).thenComparingLong(Task::order));
     private final ObjLongConsumer<ByteString> applier;
     private final int shard;
+    boolean ready = true;
     private long nowNanos;
     private long order;
     private long index;
@@ -87,7 +88,7 @@ final class LoneReplica implements Replica, Loop {
 
     @Override
     public boolean ready() {
-        return true;
+        return ready;
     }
 
     @Override

@@ -82,6 +82,22 @@ class WriteTurnsTest {
     }
 
     @Test
+    void aRecordThatCameJustBeforeTheLeaderWasReadyNeedsNoRepeat() {
+        lone.replica.ready = false;
+        lone.shard.onRoleChange();
+        offer(0, Steps.of(record(0, 1).build()));
+        lone.replica.runFor(300);
+        offer(1, Steps.of(record(1, 1).build()));
+        lone.replica.runFor(20);
+        assertThat(lone.entries).isEmpty();
+
+        lone.replica.ready = true;
+        lone.shard.onRoleChange();
+        lone.replica.runFor(1);
+        assertThat(sitesByEntry()).containsExactly(List.of(1));
+    }
+
+    @Test
     void aShardWhoseLoopStandsStillIsNotAnnouncedAsServed() {
         lone.replica.standStill(1_000);
         assertThat(lone.shard.presence().getServed()).isTrue();
