@@ -55,7 +55,11 @@ Elections took 3 to 20 ms, and yet stores waited for 550. A new leader's name re
 
 ## A queue is not a slow path
 
-At full size, leaders passed shards on with no fault, since they reached "a majority much sooner" from elsewhere. The delay was a queue in the leader's own network, which then followed the shards. A path's delay is steady, and a queue's is not. So if the slowest of five round trips is over twice the quickest, the delay must last 12 s in place of 0.4. That is tested only in simulation.
+At full size, leaders passed shards on with no fault, since they reached "a majority much sooner" from elsewhere. The delay was a queue in the leader's own network, which then followed the shards. A path's delay is steady, and a queue's is not. So if the slowest of five round trips is over twice the quickest, the delay must last 12 s in place of 0.4. The next full-size evening changed no leader, where the two before had moved 2,000 and 4,250 sites. Those are single runs, which differ in more than this.
+
+## Two cold controllers are not alike
+
+In a later run of `restarts` at full size, a pause was the worst fault, with a p99 of 10 s. Both other controllers had restarted within about 20 s, so they counted as equally cold, and shared the shards by their order. One had opened its site port 0.2 s before, and its sites then changed agent by the dozen. A replica that has started within 10 s now loses that tie. That is tested only in simulation.
 
 ## What stands in the way
 

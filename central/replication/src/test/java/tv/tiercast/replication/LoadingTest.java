@@ -138,6 +138,24 @@ class LoadingTest {
     }
 
     @Test
+    void ofTwoColdReplicasTheOneThatHasRunLongerWins() {
+        ReplicationCluster cluster = ReplicationCluster.started(0, 3, 1);
+        cluster.awaitSettled(0);
+        cluster.machine(2).restart();
+        cluster.run(14_000);
+        cluster.machine(1).restart();
+        cluster.run(3_000);
+        cluster.loaded = false;
+        cluster.run(100);
+        assertThat(chain(cluster, 1).replica.served()).isTrue();
+
+        cluster.machine(0).kill();
+        cluster.run(300);
+
+        assertThat(cluster.leader(0)).isEqualTo(2);
+    }
+
+    @Test
     void onceLoadedItLeavesLeadingToTheOthersUntilItIsWarm() {
         ReplicationCluster cluster = withOneLoading(0);
         cluster.run(10_000);

@@ -13,6 +13,7 @@ import tv.tiercast.storage.DiskWatch;
 final class ReplicaContext {
     static final int TICK_MS = 20;
     private static final long COLD_MS = 20_000;
+    private static final long FRESH_MS = 10_000;
     private static final long LONGEST_LISTEN_MS = 250;
 
     final int number;
@@ -67,6 +68,11 @@ final class ReplicaContext {
     /** Whether it has restarted so lately that it would be a slow leader, with its code still being compiled. */
     boolean isCold() {
         return hadState && nowMs < COLD_MS;
+    }
+
+    /** Whether it is so cold that even another cold replica would lead better, since its sites are still shaking hands. */
+    boolean isFresh() {
+        return hadState && nowMs < FRESH_MS;
     }
 
     /** Whether a member has just failed, so that every vote and commit waits for this follower. */

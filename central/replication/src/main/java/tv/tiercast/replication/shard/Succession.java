@@ -1,5 +1,6 @@
 package tv.tiercast.replication.shard;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,7 +16,7 @@ import tv.tiercast.storage.AppendLog;
 /**
  * Elections without a random wait. A replica that knows no living leader reports a vacancy, with its
  * last entry. Once a majority has, all of them see the same winner: the longest log, among equals one
- * that is not new or slow, or at least not loading, and then the first in the placement. Only that one stands, so votes seldom
+ * that is not new or slow, or at least not loading or just restarted, and then the first in the placement. Only that one stands, so votes seldom
  * split, and a replica that is alone in its doubt never raises the term.
  */
 final class Succession {
@@ -150,6 +151,7 @@ final class Succession {
                         || lastLeader == Replica.NOBODY
                         || shard.slowness.isSlow(shard.self()))
                 .setLoading(shard.loader.isLoading())
+                .setFresh(shard.isFresh())
                 .build();
         Report report = new Report(shard.raft.term(), vacancy, shard.nowMs());
         if (!report.equals(sent)) {
@@ -190,7 +192,9 @@ final class Succession {
     }
 
     private static int compareReluctance(Vacancy other, Vacancy own) {
-        int reluctant = Boolean.compare(other.getReluctant(), own.getReluctant());
-        return reluctant != 0 ? reluctant : Boolean.compare(other.getLoading(), own.getLoading());
+        return Comparator.comparing(Vacancy::getReluctant)
+                .thenComparing(Vacancy::getLoading)
+                .thenComparing(Vacancy::getFresh)
+                .compare(other, own);
     }
 }
