@@ -61,9 +61,14 @@ At full size, leaders passed shards on with no fault, since they reached "a majo
 
 In a later run of `restarts` at full size, a pause was the worst fault, with a p99 of 10 s. Both other controllers had restarted within about 20 s, so they counted as equally cold, and shared the shards by their order. One had opened its site port 0.2 s before, and its sites then changed agent by the dozen. A replica that has started within 10 s now loses that tie. That is tested only in simulation.
 
+## A controller with a slow path to its sites
+
+With a round trip of 400 ms to one controller, joins had taken 905 ms at its sites. Agents now go round it by themselves, and in one run of the same script those joins took 26 ms, or 111 at p99. So its shards are not moved, which would save one short hop and need a second judge of slowness. It sees that most of its sites write through relays, and raises `site_path`.
+
 ## What stands in the way
 
 - **Voting.** 1.3 s pass before the first handshake ends, all in code that runs once. Only a JVM that starts with its classes linked and profiled can shorten that.
 - **Loading.** It replays up to 40 s of records in cold code, beside the compilers. Snapshots twice as often would halve that, and write 9 MB a second for ever. No record waits for it, since the replica votes and stores meanwhile.
 - **A pause with no cut** is noticed after 100 ms, which is the p99 of that second. A shorter patience would [change leaders on starved machines](patience-with-a-peer.md). A kill is no quicker, since Linux frees a large heap for 0.3 s before it closes the links.
+- **Controllers with 3% of a core** still store next to nothing. `starved-controllers-break-priority.py` had 770 findings in one run of this build, which we did not read.
 - **Priorities were not lowered** for the compilers, the API or the heap's touching. A Java thread that waits for a core holds up every safepoint, and so the whole process.

@@ -59,6 +59,8 @@ A killed recorder answered again after 0.9 s at 10 sites, and after 3.2 s at 3,0
 
 ## What went wrong, and what is open
 
+Two of these were mended later. A recorder that cannot write now raises the alarm, and after it has stalled for 5 s a question no longer waits for it, unless no other answers.
+
 - I first began every site as not followed, to be copied at its shard's first look. `RecordedNightTest` then lacked 200 of the first 400 joins, which had come before that look. Only a recorder that starts midway does so now.
 - A follower that failed on a record went on with the next ones, on a wrong ledger, until its copy came. Across a pipe that takes longer, so it now skips the site until then.
 - A recorder that is stopped makes each question of the history wait 5 s for it, until it is known to be a minute behind. It is replaced after two.
