@@ -29,7 +29,7 @@ Without the archive, two cores voted after 3.6 s, and the API's start alone took
 
 ## Measured
 
-The runs are those of [the rounds](commit-rounds.md#measured), with blind storage and the class archive in both builds. One controller was killed under load, and started 2 s later.
+The runs are those of [the rounds](commit-rounds.md#measured), with blind storage and the class archive in both builds. They had `FAULTS="10:kill:0 12:start:0 24:pause:1 25:resume:1 30:pause:2 31:resume:2"`, and an operator cut 60 sites at 3, 10, 16 and 24 s.
 
 | | Before | After |
 |---|---|---|

@@ -30,7 +30,7 @@ Two clusters shared the machine and its disk in these runs, and their drivers we
 | Each shard by itself | Median, ms | Cores in calm | Packets a second |
 |---|---|---|---|
 | The beat of 5 ms, three runs | 5.8 to 6.1 | 4.2 to 4.5 | 8,000 |
-| A beat of 1 ms, and one entry under way (`82f9c4d4`), three runs | 3.0 to 3.2 | 6.5 to 6.7 | 28,000 |
+| A beat of 1 ms, and one entry under way (`0231d20d`), three runs | 3.0 to 3.2 | 6.5 to 6.7 | 28,000 |
 | The same with 2 ms, one run, on the disturbed half of the machine | 4.7 | 5.6 | 17,000 |
 
 With a beat of 1 ms a leader's shards fell out of step, and every beat was a round for one of them. One clock for all of them saved about a core.
