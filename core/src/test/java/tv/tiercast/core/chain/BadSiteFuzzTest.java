@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.Seeds;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.chain.SiteAppend;
@@ -56,5 +57,7 @@ class BadSiteFuzzTest {
         assertThat(new ChainKeeper(kept).chain().end().loadKbps())
                 .isEqualTo(keeper.chain().end().loadKbps())
                 .isNotNegative();
+        Ledger folded = new Rebuild(keeper.beginFold()).delivered();
+        assertThat(Ledger.fromSnapshot(folded.snapshot()).loadKbps()).isEqualTo(folded.loadKbps());
     }
 }
