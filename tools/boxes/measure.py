@@ -9,6 +9,7 @@
 import argparse
 import os
 import random
+import resource
 import signal
 import socket
 import tempfile
@@ -24,9 +25,13 @@ from video import broadcast, encode
 TIERS_KBPS = (500, 1500)
 
 
-def open_site(options: argparse.Namespace, lines: int, channels: int, tiers_kbps: Sequence[int], seconds: int) -> Site:
+def open_site(options: argparse.Namespace, lines: int, channels: int, tiers_kbps: Sequence[int], seconds: int, screens: int = 1) -> Site:
     site = Site(options.folder, lines)
-    site.write_ports()
+    site.write_ports(screens=screens)
+    if options.relay_cores:
+        cores = sorted(os.sched_getaffinity(0))
+        site.wrappers["relay-0"] = ["taskset", "-c", ",".join(map(str, cores[:options.relay_cores]))]
+        os.sched_setaffinity(0, cores[options.relay_cores:])
     sizes = (options.low_size, "320x180")
     clips = [encode(options.folder / f"{rung}.ts", rung, kbps, sizes[rung], seconds) for rung, kbps in enumerate(tiers_kbps)]
     site.start(channels, tiers_kbps)
@@ -118,24 +123,27 @@ def readings(site: Site) -> dict[str, float]:
 
 
 def load(options: argparse.Namespace) -> None:
-    channels, kbps = 240, 6186  # clips run at 97% of their tier
-    site = open_site(options, options.boxes, channels, [kbps], 120)
+    channels, kbps = options.channels, 6186  # clips run at 97% of their tier
+    screens = -(-options.boxes // 1000)  # a bridge has at most 1,023 ports
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    site = open_site(options, -(-options.boxes // screens), channels, [kbps], 120, screens)
     if options.no_offload:
         ip([f"link set line{line} gso_max_segs 1" for line in range(1, site.lines + 1)])
     others = range(2, channels + 1)
-    tastes = [*others, *random.Random(1).choices(others, [number ** -1.2 for number in others], k=site.lines)]
-    boxes = []
-    for line, channel in zip(range(2, site.lines + 1), tastes):
-        boxes.append(join(line, channel))
-        time.sleep(0.02)
+    tastes = iter([*others, *random.Random(1).choices(others, [number ** -1.2 for number in others], k=9 * options.boxes)])
+    boxes: dict[tuple[int, int], socket.socket] = {}
+    for line in [*range(2, site.lines + 1)] * screens:
+        channel = next(each for each in tastes if (line, each) not in boxes)
+        boxes[line, channel] = join(line, channel)
+        time.sleep(0.02 / screens)
     witness = box_player("ffmpeg", 1, box_group(1), box_port(1), site.folder)
-    time.sleep(25)
+    time.sleep(15)
     for _ in range(3):
         since_s, before = time.monotonic(), readings(site)
-        time.sleep(15)
+        time.sleep(10)
         after, seconds = readings(site), time.monotonic() - since_s
         print({name: round((after[name] - before[name]) / seconds, 2) for name in after}, "a player lost %d, still %.2f s" % witness.harm(since_s))
-    print(site.memory_of("relay-0"))
+    print(site.memory_of("relay-0"), "and for the standby", site.memory_of("relay-1"))
     since_s = time.monotonic()
     site.nodes["relay-0"].kill()
     time.sleep(8)
@@ -149,6 +157,8 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=6, help="of zap and death")
     parser.add_argument("--low-size", default="320x180", help="the lower tier's picture; the upper one has 320x180")
     parser.add_argument("--boxes", type=int, default=667, help="of load")
+    parser.add_argument("--channels", type=int, default=240, help="of load")
+    parser.add_argument("--relay-cores", type=int, help="gives the serving relay so many cores to itself")
     parser.add_argument("--no-offload", action="store_true", help="for load: as with network cards that cannot cut up UDP")
     parser.add_argument("--folder", type=Path, help="an empty one, in which the logs are kept")
     options = parser.parse_args()

@@ -85,6 +85,7 @@ class Site:
         self.relay_flags = "--channels channels.csv"
         self.agent_flags = ""
         self.ports_flag = "--ports ports.csv"  # without it, that file is uploaded
+        self.wrappers: dict[str, list[str]] = {}  # by node: a command that runs it
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         for setting, value in {"ipv4/conf/all/accept_local": 1, "ipv4/conf/all/rp_filter": 0,
                                "ipv4/conf/default/rp_filter": 0, "ipv6/conf/default/disable_ipv6": 1,
@@ -99,8 +100,9 @@ class Site:
                          f"addr add {host_of(line)} dev tv{line}", f"link set tv{line} up"]
         ip(commands + [f"link set {port} type bridge_slave mcast_flood off fastleave on" for port in ("down0", f"line{self.plain}")])
 
-    def write_ports(self, priority: Callable[[int], str] = lambda line: "standard", mbps: float = 50) -> None:
-        rows = [f"{line},line{line},tv,{priority(line)},{mbps}\n" for line in range(1, self.lines + 1)]
+    def write_ports(self, priority: Callable[[int], str] = lambda line: "standard", mbps: float = 50, screens: int = 1) -> None:
+        rows = [f"{line + screen * self.lines},line{line},tv,{priority(line)},{mbps}\n"
+                for screen in range(screens) for line in range(1, self.lines + 1)]
         (self.folder / "ports.csv").write_text("viewer,port,igmp_device,priority,line_mbps\n" + "".join(rows))
 
     def start(self, channels: int, tiers_kbps: Sequence[int], relays: int = 2, scheme: str = "udp://") -> None:
@@ -140,7 +142,8 @@ class Site:
 
     def spawn(self, name: str, command: str) -> None:
         with (self.folder / f"{name}.log").open("wb") as log:
-            self.nodes[name] = subprocess.Popen([LAUNCHER, *command.split()], cwd=self.folder, stdout=log, stderr=log)
+            self.nodes[name] = subprocess.Popen([*self.wrappers.get(name, []), LAUNCHER, *command.split()],
+                                                cwd=self.folder, stdout=log, stderr=log)
 
     def log_of(self, name: str) -> str:
         return (self.folder / f"{name}.log").read_text()

@@ -19,11 +19,11 @@ final class PacedOutlet implements Outlet {
     /** A unit that is late goes this many times as fast as it came. */
     private static final int CATCH_UP = 2;
 
-    private record Booking(OutputUnit unit, long fromMs, long untilMs) {
+    private record Booking(OutputUnit unit, int packets, long fromMs, long untilMs) {
         int packetsDue(long nowMs) {
             return nowMs >= untilMs
-                    ? unit.packets()
-                    : nowMs <= fromMs ? 0 : (int) (unit.packets() * (nowMs - fromMs) / (untilMs - fromMs));
+                    ? packets
+                    : nowMs <= fromMs ? 0 : (int) (packets * (nowMs - fromMs) / (untilMs - fromMs));
         }
     }
 
@@ -113,7 +113,7 @@ final class PacedOutlet implements Outlet {
         }
         long fromMs = Math.max(plannedFromMs, Math.max(nowMs, queue.freeMs));
         queue.freeMs = Math.max(plannedUntilMs, fromMs + (plannedUntilMs - plannedFromMs) / CATCH_UP);
-        queue.waiting.add(new Booking(unit, fromMs, queue.freeMs));
+        queue.waiting.add(new Booking(unit, unit.packets(), fromMs, queue.freeMs));
     }
 
     /** The sender's readings would not fit the moments at which packets leave here. */
@@ -137,10 +137,13 @@ final class PacedOutlet implements Outlet {
     private int take(PidQueue queue, byte[] into, int from) {
         int at = from;
         for (Booking first = queue.waiting.peek(); first != null; first = queue.waiting.peek()) {
-            for (int due = first.packetsDue(nowMs); queue.sentOfFirst < due && at + BYTES <= into.length; at += BYTES) {
-                packetizer.write(first.unit, queue.sentOfFirst++, into, at);
+            int count = Math.min(first.packetsDue(nowMs) - queue.sentOfFirst, (into.length - at) / BYTES);
+            if (count > 0) {
+                packetizer.write(first.unit, queue.sentOfFirst, count, into, at);
+                queue.sentOfFirst += count;
+                at += count * BYTES;
             }
-            if (queue.sentOfFirst < first.unit.packets()) {
+            if (queue.sentOfFirst < first.packets) {
                 break;
             }
             queue.waiting.remove();

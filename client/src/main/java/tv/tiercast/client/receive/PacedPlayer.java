@@ -114,7 +114,7 @@ public final class PacedPlayer {
         return playout.soundMs();
     }
 
-    /** Call it at least every 20 ms. Writes the packets that are due, as far as there is room, and returns their bytes. */
+    /** Call it every 20 ms or sooner, or else every 25 to 30. Writes the packets that are due, as far as there is room, and returns their bytes. */
     public int take(byte[] into, long nowMs) {
         outlet.setTime(nowMs);
         splicer.advance(nowMs);

@@ -1,5 +1,8 @@
 package tv.tiercast.client.receive;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import static tv.tiercast.client.receive.OutputUnit.PAYLOAD_BYTES;
 
 import java.nio.ByteBuffer;
@@ -15,18 +18,34 @@ final class Packetizer {
     private static final int RANDOM_ACCESS = 0x40;
     private static final int HAS_CLOCK = 0x10;
 
+    private static final VarHandle HEADER = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
     private final byte[] continuity = new byte[TsPackets.NULL_PID + 1];
 
     byte[] packetsOf(OutputUnit unit) {
         byte[] packets = new byte[unit.packets() * TsPackets.BYTES];
-        for (int index = 0; index < unit.packets(); index++) {
-            write(unit, index, packets, index * TsPackets.BYTES);
-        }
+        write(unit, 0, unit.packets(), packets, 0);
         return packets;
     }
 
-    /** Writes one of a unit's packets. Those of one PID must be written in the order in which they are sent. */
-    void write(OutputUnit unit, int index, byte[] into, int at) {
+    /** Writes some of a unit's packets. Those of one PID must be written in the order in which they are sent. */
+    void write(OutputUnit unit, int first, int count, byte[] into, int from) {
+        int pid = unit.pid();
+        byte[] bytes = unit.bytes();
+        int markBytes = unit.markBytes();
+        // Nearly all are from the middle of a frame, and have nothing but a header and a full payload.
+        int plainUntil = unit.kind() == OutputUnit.Kind.PACKETS ? 0 : (bytes.length + markBytes) / PAYLOAD_BYTES;
+        for (int index = first, at = from; index < first + count; index++, at += TsPackets.BYTES) {
+            if (index > 0 && index < plainUntil) {
+                writeHeader(pid, HAS_PAYLOAD | (continuity[pid]++ & 0xF), into, at);
+                System.arraycopy(bytes, index * PAYLOAD_BYTES - markBytes, into, at + 4, PAYLOAD_BYTES);
+            } else {
+                writeOne(unit, index, into, at);
+            }
+        }
+    }
+
+    private void writeOne(OutputUnit unit, int index, byte[] into, int at) {
         byte[] bytes = unit.bytes();
         int count = continuity[unit.pid()]++ & 0xF;
         if (unit.kind() == OutputUnit.Kind.PACKETS) {
@@ -60,10 +79,7 @@ final class Packetizer {
     }
 
     private static void writeHeader(int flagsAndPid, int controlAndCount, byte[] into, int at) {
-        into[at] = TsPackets.SYNC;
-        into[at + 1] = (byte) (flagsAndPid >> 8);
-        into[at + 2] = (byte) flagsAndPid;
-        into[at + 3] = (byte) controlAndCount;
+        HEADER.set(into, at, TsPackets.SYNC << 24 | (flagsAndPid & 0xFFFF) << 8 | controlAndCount);
     }
 
     private static void writeField(int bytes, int flags, byte[] into, int at) {

@@ -15,22 +15,27 @@ public final class TierCache {
     /** No player starts from an older key frame. */
     public static final long KEEP_MS = OutputClock.MOST_DELAY_MS;
 
+    /** By then a key frame is old enough to start from, and no move is still looking for the sound that came ahead of it. */
+    private static final long KEY_AGE_MS = 500;
     /** Each piece is work for every player. A rich program has 500 a second. */
     private static final int MOST_PIECES_PER_S = 2_000;
 
     private static final class Link {
         final @Nullable StreamPiece piece;
+        final long number;
         volatile @Nullable Link next;
 
-        Link(@Nullable StreamPiece piece) {
+        Link(@Nullable StreamPiece piece, long number) {
+            this.number = number;
             this.piece = piece;
         }
     }
 
     private final Demuxer demuxer;
+    private final Deque<Link> beforeKeys = new ArrayDeque<>();
 
     /** The link before the first piece that is kept. */
-    private volatile Link oldest = new Link(null);
+    private volatile Link oldest = new Link(null, 0);
 
     private volatile Link newest = oldest;
     private volatile @Nullable MediaFrame newestLead;
@@ -56,6 +61,7 @@ public final class TierCache {
                     next = next.next) {
                 oldest = next;
             }
+            forgetUpToKeyFrame(nowMs);
         }
     }
 
@@ -102,6 +108,20 @@ public final class TierCache {
         return new Cursor(oldest, test);
     }
 
+    /** A player starts from the newest key frame that is old enough. Only one of a scrambled tier may go on from further back. */
+    private void forgetUpToKeyFrame(long nowMs) {
+        while (!beforeKeys.isEmpty() && nowMs - pieceAfter(beforeKeys.element()).arrivedMs() >= KEY_AGE_MS) {
+            Link before = beforeKeys.remove();
+            if (!isScrambled() && before.number > oldest.number) {
+                oldest = before;
+            }
+        }
+    }
+
+    private static StreamPiece pieceAfter(Link link) {
+        return requireNonNull(requireNonNull(link.next).piece);
+    }
+
     private void publish() {
         if (heardMs / 1_000 != countedSecond) {
             countedSecond = heardMs / 1_000;
@@ -111,12 +131,15 @@ public final class TierCache {
             // Half is kept for frames, so that a flood of tables leaves the picture alone.
             if (piecesInSecond < (piece instanceof MediaFrame ? MOST_PIECES_PER_S : MOST_PIECES_PER_S / 2)) {
                 piecesInSecond++;
-                Link link = new Link(piece);
+                Link link = new Link(piece, newest.number + 1);
                 newest.next = link;
-                newest = link;
                 if (piece instanceof MediaFrame frame && frame.leads()) {
                     newestLead = frame;
+                    if (frame.key) {
+                        beforeKeys.add(newest);
+                    }
                 }
+                newest = link;
             }
         }
     }

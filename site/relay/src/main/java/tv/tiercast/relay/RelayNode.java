@@ -105,7 +105,7 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
         run = platform.randomLong();
         succession = new RelaySuccession(signs, run);
         tiers = new UplinkTiers(loop::nowMs, settings.cacheBytes());
-        showings = new Showings(platform, loop, tiers, new ChannelSlates(settings.slate(), () -> guide, tiers));
+        showings = new Showings(platform, loop, ports.senders(), tiers, new ChannelSlates(settings.slate(), () -> guide, tiers));
         agent = new ViewerPort(platform, loop, settings.agent(), settings.standby());
         stalls = new StallGuard(loop);
         ports.tapUplink(tiers);

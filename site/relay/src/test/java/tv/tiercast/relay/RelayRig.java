@@ -1,5 +1,7 @@
 package tv.tiercast.relay;
 
+import tv.tiercast.relay.play.Showings;
+import tv.tiercast.relay.play.Senders;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -262,6 +264,11 @@ final class RelayRig {
         }
 
         @Override
+        public boolean isThreadSafe() {
+            return true;
+        }
+
+        @Override
         public Optional<String> fault() {
             return Optional.ofNullable(sendFailure);
         }
@@ -271,6 +278,8 @@ final class RelayRig {
     }
 
     private final class SimulatedPorts implements LinePorts {
+        private final byte[] scratch = new byte[Showings.SCRATCH_BYTES];
+
         @Override
         public void listen(BiConsumer<String, List<IgmpRecord>> listener) {
             hearers.add(listener);
@@ -279,6 +288,16 @@ final class RelayRig {
         @Override
         public void tapUplink(Uplink.Tap tap) {
             taps.add(tap);
+        }
+
+        @Override
+        public Senders senders() {
+            return new Senders() {
+                @Override
+                public <T> void share(List<T> items, BiConsumer<T, byte[]> job) {
+                    items.forEach(item -> job.accept(item, scratch));
+                }
+            };
         }
 
         @Override

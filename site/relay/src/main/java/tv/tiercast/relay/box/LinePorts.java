@@ -1,5 +1,6 @@
 package tv.tiercast.relay.box;
 
+import tv.tiercast.relay.play.Senders;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -14,6 +15,8 @@ public interface LinePorts {
     void listen(BiConsumer<String, List<IgmpRecord>> listener);
 
     void tapUplink(Uplink.Tap tap);
+
+    Senders senders();
 
     /** Whether the lines' RTCP is answered. Only the relay that serves does that. */
     void setRepairing(boolean on);

@@ -1,5 +1,6 @@
 package tv.tiercast.relay.linux;
 
+import tv.tiercast.relay.play.Senders;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Suppliers;
@@ -42,7 +43,7 @@ public final class BridgeLines implements LinePorts {
     private final IgmpSocket igmp;
     private final RtcpDesk rtcp;
     private final QueueDrops queues = new QueueDrops();
-    private final SendBuffer scratch = new SendBuffer();
+    private final Senders senders = new SendThreads(Runtime.getRuntime().availableProcessors());
     private volatile BridgeView.Indexes indexes;
     /** The one that streams are sent from; 0 if there is none. */
     private volatile int ownAddress;
@@ -110,6 +111,11 @@ public final class BridgeLines implements LinePorts {
     }
 
     @Override
+    public Senders senders() {
+        return senders;
+    }
+
+    @Override
     public void setRepairing(boolean on) {
         rtcp.setServing(on);
     }
@@ -143,13 +149,13 @@ public final class BridgeLines implements LinePorts {
         DatagramPacker packer =
                 new DatagramPacker(address.rtp(), address.address().group(), rtpNumbers);
         StreamDrops drops =
-                new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index), scratch.bytes);
+                new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index));
         BoxRepair repair = address.rtp()
                 ? new BoxRepair(
                         rtcp.repairsOf(index), ThreadLocalRandom.current().nextInt())
                 : null;
         LineStream stream = new LineStream(
-                () -> new LineSocket(index, address.address()), packer, lineKbps, drops, scratch, repair);
+                () -> new LineSocket(index, address.address()), packer, lineKbps, drops, repair);
         if (address.rtp()) {
             rtcp.addTarget(address.address().source());
             stream.whenClosed(rtcp.register(index, address.address().group(), stream));

@@ -28,7 +28,6 @@ final class LineStream implements StreamSink {
     private final DatagramPacker packer;
     private final IntSupplier lineKbps;
     private final StreamDrops drops;
-    private final SendBuffer scratch;
     private final @Nullable BoxRepair repair;
     private Runnable onClose = () -> {};
     private @Nullable LineSocket socket;
@@ -46,13 +45,11 @@ final class LineStream implements StreamSink {
             DatagramPacker packer,
             IntSupplier lineKbps,
             StreamDrops drops,
-            SendBuffer scratch,
             @Nullable BoxRepair repair) {
         this.sockets = sockets;
         this.packer = packer;
         this.lineKbps = lineKbps;
         this.drops = drops;
-        this.scratch = scratch;
         this.repair = repair;
     }
 
@@ -64,8 +61,8 @@ final class LineStream implements StreamSink {
         requireNonNull(repair).onReport(report, nowMs());
     }
 
-    /** @param own the calling thread's */
-    synchronized void onNack(List<Integer> numbers, SendBuffer own) {
+    synchronized void onNack(List<Integer> numbers) {
+ SendBuffer own = SendBuffer.ofThisThread();
         RepairOutlet outlet = new RepairOutlet() {
             @Override
             public ByteBuffer buffer() {
@@ -75,7 +72,7 @@ final class LineStream implements StreamSink {
             @Override
             public boolean send(int bytes) {
                 boolean taken = socket != null && socket.trySendOne(own.at, bytes);
-                drops.onRepairTaken(taken ? bytes : 0);
+                drops.onTaken(taken ? bytes : 0);
                 return taken;
             }
         };
@@ -91,7 +88,8 @@ final class LineStream implements StreamSink {
                 packer.fitInto(socket.roomBytes);
             }
             if (socket != null) {
-                int bytes = packer.pack(packets, length, scratch.bytes);
+                SendBuffer scratch = SendBuffer.ofThisThread();
+ int bytes = packer.pack(packets, length, scratch.bytes);
                 int taken = socket.send(scratch.at, bytes, packer.fullBytes());
                 if (repair != null) {
                     repair.onSent(scratch.bytes, bytes, packer.fullBytes(), nowMs());
@@ -127,6 +125,11 @@ final class LineStream implements StreamSink {
         takenBytes = 0;
         interrupted = failure != null;
         return repair == null ? seen : repair.complete(seen, nowMs);
+    }
+
+    @Override
+    public boolean isThreadSafe() {
+        return true;
     }
 
     @Override

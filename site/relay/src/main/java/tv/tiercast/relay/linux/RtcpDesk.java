@@ -44,7 +44,6 @@ final class RtcpDesk implements LineTap.Reader, TierRepair.Lines {
     private final Map<StreamId, LineStream> streams = new ConcurrentHashMap<>();
     private final Map<Integer, LineRepairs> repairsByLine = new ConcurrentHashMap<>();
     private final Multiset<String> malformed = HashMultiset.create();
-    private final SendBuffer scratch = new SendBuffer();
     private final IntFunction<@Nullable String> portAt;
     private final Supplier<Set<Entry>> held;
     private volatile boolean serves;
@@ -108,7 +107,7 @@ final class RtcpDesk implements LineTap.Reader, TierRepair.Lines {
         for (RtcpFeedback.Nack nack : feedback.nacks()) {
             LineStream stream = streams.get(new StreamId(index, nack.stream()));
             if (stream != null) {
-                stream.onNack(nack.numbers(), scratch);
+                stream.onNack(nack.numbers());
             } else if (!targets.contains(packet.getInt(16))) {
                 long address = Integer.toUnsignedLong(packet.getInt(16)) << 16 | (char) (packet.getChar(udp + 2) - 1);
                 tiers.onNack(index, address, nack, nowMs());
@@ -143,12 +142,12 @@ final class RtcpDesk implements LineTap.Reader, TierRepair.Lines {
             return new RepairOutlet() {
                 @Override
                 public ByteBuffer buffer() {
-                    return scratch.bytes;
+                    return SendBuffer.ofThisThread().bytes;
                 }
 
                 @Override
                 public boolean send(int bytes) {
-                    return socket.trySendOne(scratch.at, bytes);
+                    return socket.trySendOne(SendBuffer.ofThisThread().at, bytes);
                 }
 
                 @Override

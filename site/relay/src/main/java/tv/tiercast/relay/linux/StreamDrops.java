@@ -21,7 +21,6 @@ final class StreamDrops implements AutoCloseable {
     private final int portIndex;
     private final int group;
     private final BooleanSupplier portDrops;
-    private final ByteBuffer scratch;
     private @Nullable PacketSocket leaving;
     private long watchedUntilMs;
 
@@ -31,11 +30,10 @@ final class StreamDrops implements AutoCloseable {
     /** Of those, the most that have been known not to wait in the queue. */
     private long droppedBytes;
 
-    StreamDrops(int portIndex, int group, BooleanSupplier portDrops, ByteBuffer scratch) {
+    StreamDrops(int portIndex, int group, BooleanSupplier portDrops) {
         this.portIndex = portIndex;
         this.group = group;
         this.portDrops = portDrops;
-        this.scratch = scratch;
     }
 
     void onTaken(int bytes) {
@@ -43,11 +41,6 @@ final class StreamDrops implements AutoCloseable {
             missingBytes += bytes;
             countLeavers(leaving);
         }
-    }
-
-    /** The same from another thread, which must not use the buffer. */
-    void onRepairTaken(int bytes) {
-        missingBytes += leaving == null ? 0 : bytes;
     }
 
     /** Since the last call, which should be about a second ago. */
@@ -81,6 +74,7 @@ final class StreamDrops implements AutoCloseable {
     }
 
     private void countLeavers(PacketSocket socket) {
+ ByteBuffer scratch = SendBuffer.ofThisThread().bytes;
         while (socket.poll(scratch)) {
             missingBytes -= Short.toUnsignedInt(scratch.getShort(LENGTH_AT)) - LineSocket.IP_AND_UDP_BYTES;
         }

@@ -85,6 +85,11 @@ public final class Showing {
         return sink.fault();
     }
 
+    boolean isThreadSafe() {
+        return sink.isThreadSafe();
+    }
+
+    /** It only reads what other streams use too, so many may be sent at once while the loop waits. */
     void sendDue(byte[] scratch, long nowMs) {
         follow(nowMs);
         for (int length = scratch.length; length == scratch.length; ) {

@@ -1,5 +1,8 @@
 package tv.tiercast.relay.play;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.LinkedListMultimap;
@@ -13,10 +16,14 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.RecentLines;
 
-/** All of a relay's streams. Each sends what is due every 16 ms, and one that fails leaves the others alone. */
+/** All of a relay's streams. Each sends what is due every 16 or 28 ms, and one that fails leaves the others alone. */
 public final class Showings {
     /** Most of a turn's cost is the same however much it sends. Two ticks stay within DVB's 40 ms between clock readings. */
     private static final long TICK_MS = 16;
+    /** With more streams than this, turns are nearly twice as long, and each has a reading. That makes larger bursts. */
+    private static final int MANY_STREAMS = 1_000;
+
+    private static final long LONG_TICK_MS = 28;
 
     /** After standing still the relay may have been replaced, and waits a moment to be told so. */
     private static final long AFTER_STALL_MS = 50;
@@ -24,19 +31,26 @@ public final class Showings {
     /** What the kernel takes in one call. */
     public static final int MOST_PACKETS = 322;
 
+    public static final int SCRATCH_BYTES = MOST_PACKETS * TsPackets.BYTES;
+
     private final Platform platform;
     private final Loop loop;
+    private final Senders senders;
     private final UplinkTiers tiers;
     private final ChannelSlates slates;
     private final Set<Showing> all = new LinkedHashSet<>();
-    private final byte[] scratch = new byte[MOST_PACKETS * TsPackets.BYTES];
+    private final byte[] scratch = new byte[SCRATCH_BYTES];
     private final RecentLines failures = new RecentLines();
+    private final List<Showing> shared = new ArrayList<>();
+    private final List<Showing> onLoop = new ArrayList<>();
+    private final Queue<RuntimeException> failed = new ConcurrentLinkedQueue<>();
     private long tickedMs;
     private long ticks;
 
-    public Showings(Platform platform, Loop loop, UplinkTiers tiers, ChannelSlates slates) {
+    public Showings(Platform platform, Loop loop, Senders senders, UplinkTiers tiers, ChannelSlates slates) {
         this.platform = platform;
         this.loop = loop;
+        this.senders = senders;
         this.tiers = tiers;
         this.slates = slates;
         tickedMs = loop.nowMs();
@@ -47,12 +61,14 @@ public final class Showings {
     public Showing open(int channel, StreamSink sink) {
         Showing showing = new Showing(channel, sink, tiers, slates, loop);
         all.add(showing);
+        (showing.isThreadSafe() ? shared : onLoop).add(showing);
         return showing;
     }
 
     /** Closes its sink, and gives its viewer up. A sink must not call this from {@link StreamSink#send}. */
     public void close(Showing showing) {
         if (all.remove(showing)) {
+            (showing.isThreadSafe() ? shared : onLoop).remove(showing);
             showing.close();
         }
     }
@@ -91,9 +107,13 @@ public final class Showings {
 
     /** Whether it has had fewer than half of its ticks since the last call, which was this long ago. */
     public boolean hasLagged(long sinceMs) {
-        boolean lagged = 2 * ticks * TICK_MS < sinceMs;
+        boolean lagged = 2 * ticks * tickMs() < sinceMs;
         ticks = 0;
         return lagged;
+    }
+
+    private long tickMs() {
+        return all.size() > MANY_STREAMS ? LONG_TICK_MS : TICK_MS;
     }
 
     private void tick() {
@@ -105,16 +125,22 @@ public final class Showings {
             loop.schedule(AFTER_STALL_MS, MILLISECONDS, this::tick);
             return;
         }
-        for (Showing showing : all) {
-            try {
-                showing.sendDue(scratch, loop.nowMs());
-            } catch (RuntimeException e) {
-                showing.restart();
-                if (failures.admit(e.toString(), startMs)) {
-                    platform.survive("a stream could not be played", e);
-                }
+        senders.share(shared, this::send);
+        onLoop.forEach(showing -> send(showing, scratch));
+        for (RuntimeException e = failed.poll(); e != null; e = failed.poll()) {
+            if (failures.admit(e.toString(), startMs)) {
+                platform.survive("a stream could not be played", e);
             }
         }
-        loop.schedule(Math.max(1, startMs + TICK_MS - loop.nowMs()), MILLISECONDS, this::tick);
+        loop.schedule(Math.max(1, startMs + tickMs() - loop.nowMs()), MILLISECONDS, this::tick);
+    }
+
+    private void send(Showing showing, byte[] buffer) {
+        try {
+            showing.sendDue(buffer, loop.nowMs());
+        } catch (RuntimeException e) {
+            showing.restart();
+            failed.add(e);
+        }
     }
 }
