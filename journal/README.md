@@ -24,6 +24,9 @@ Read these first. They shaped the product most.
 - [standby](standby.md): A standby meets the owner at the forwarder, and takes over from there.
 - [key-frames](key-frames.md): Tiers are switched at key frames that the forwarder foretells, even if they are not in step.
 - [relay](relay.md): How boxes that know only IGMP get one unbroken stream, and the ways that lost.
+- [scrambled-channels](scrambled-channels.md): Frames that cannot be read keep their packets and their sender's clock.
+- [repair](repair.md): The relay answers RTCP at the line's port, and what a report may count for.
+- [first-picture](first-picture.md): A tier that the site lacks starts from a key frame that is fetched from upstream.
 - [runtime](runtime.md): Nodes reach the world through one interface, which is real or simulated.
 - [checker](checker.md): The checker takes the forwarder's deliveries as the truth.
 - [progress-under-a-restless-limit](progress-under-a-restless-limit.md): What bounds each loop of repairs, and which rules of the old gate the chain had lost.

@@ -37,7 +37,7 @@ No kernel function had over 3%, and look-ups of routes and devices were among th
 
 - **A connected UDP socket for each stream, with `UDP_SEGMENT`.** A packet socket would need its own headers, and one blocked line would fill the buffer that all share. Send errors are also the only measure of a box's loss.
 - **ZGC.** Every frame lives for 2.6 s, so a young collection would copy 500 MB. That is reasoning, and no other collector was run. Huge pages were not tried, since the test machine gave ZGC's heap none.
-- **One thread sends.** At 10 ms it was 88% busy. Without offload it is about full at this load, and ticks then lengthen by themselves. The alarm `relay` rises at half the ticks. Sharing streams among threads is the next step.
+- **One thread sends.** At 10 ms it was 88% busy. Without offload it is about full at this load, and ticks then lengthen by themselves. The alarm `relay` rises at half the ticks. [Large sites](#several-cores) have more.
 
 ## Time to fit
 
@@ -51,3 +51,34 @@ With the cut at 18 s it was 93, 83 and 136 without, and 73, 143 and 116 with. So
 
 The site of 667 boxes took 1.19 to 1.22 cores for both relays, but the head-end then managed only 88 to 93% of its load.
 A channel change was 0.76, 0.82 and 0.89 s sooner than on a plain bridge for ffmpeg, GStreamer and VLC, and about 0.3 s later if the site did not carry the tier.
+
+## Several cores
+
+The aim was 20 Gbit/s on three cores. The floor above is 13 on one.
+
+**Design.** The loop hands each tick's boxes to helper threads, works along, and waits for them. Nothing else runs meanwhile, so no stream needs a lock against the control logic.
+Threads that own their streams would avoid that wait, but every assignment, note and measurement would then cross threads. It was not built.
+
+`measure.py load --boxes 2000 --channels 40`, 11.4 Gbit/s, with everything on three cores of a busy host and data in memory. Each row is one run of three spells, with at most 0.03 s stolen where that was read.
+
+| | Serving relay's cores | Sends a second | Standby's memory |
+|---|---|---|---|
+| Three threads | 1.96 to 1.98 | 86,000 to 102,000 | 432 MB |
+| And ticks of 28 ms, a tighter loop over a frame's packets, and caches that begin at the last key frame | 1.47 to 1.58 | 68,000 | 357 MB |
+| The same with Shenandoah and huge pages | 1.40 to 1.58 | 70,000 | 1,266 MB |
+
+The three changes of the second row were not timed apart. The cost of one send rose from about 21 to 23 µs while each carried more, so I put most of the gain down to the tick.
+I had expected much of huge pages, which ZGC's heap does not get here, and they gave nothing that shows.
+
+With `--relay-cores 3` and six more cores for the rest:
+
+| Boxes, groups | Gbit/s | Cores | Sends a second for each box | Still at a takeover |
+|---|---|---|---|---|
+| 3,517, 160 (8 s stolen) | 20.1 to 20.2 | 2.63 to 2.65 | 29 | 1.36 s |
+| 3,517, 240, where the test's head-end could send only 85% | 16.6 to 17.3 | 2.36 to 2.49 | 31 to 33 | 1.39 s |
+
+So that load is the limit: ticks are 35 ms apart in the mean, and some clock readings will be over DVB's 40. It is 7.6 Gbit/s a core.
+
+**What stands in the way.** In a profile of the first row, the kernel had 48%, nearly all of it for each send and not each byte. A connected socket keeps no route to a group, so
+every send looks up its device, membership and neighbour (13%). Copying frames from memory had 11%, and the rest of the pacer 16%. A packet ring for sending would skip the look-ups.
+One thread still reads the uplink, at about 0.25 cores for each Gbit/s, and the standby does the same. Neither rtp2httpd nor udpxy was timed: Debian has neither, and they serve HTTP, not multicast.

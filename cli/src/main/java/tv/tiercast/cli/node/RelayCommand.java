@@ -1,5 +1,7 @@
 package tv.tiercast.cli.node;
 
+import tv.tiercast.relay.linux.JoinedInterface;
+import tv.tiercast.relay.start.KeyFrameServer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -53,10 +55,9 @@ public final class RelayCommand implements Runnable {
 
     @Option(
             names = "--bridge",
-            required = true,
             paramLabel = "NAME",
             description = "The bridge that the forwarder steers.")
-    private String bridge;
+    private @Nullable String bridge;
 
     @Option(
             names = "--uplink",
@@ -98,10 +99,41 @@ public final class RelayCommand implements Runnable {
     @Option(names = "--standby", paramLabel = "HOST:PORT", description = "The site's standby agent.")
     private @Nullable Address standby;
 
+    // Takes a change to a channel that the site does not carry from over a second to a quarter. It is off since it needs a
+    // machine that has room for every tier. Turn it on where there is one. See journal/first-picture.md.
+    @Option(names = "--key-frames-from", paramLabel = "HOST:PORT", description = "A relay upstream that serves key frames. Repeat it for a second.")
+    private List<Address> keyFrameServers = List.of();
+
+    @Option(names = "--serve-key-frames", paramLabel = "HOST:PORT", description = "Be such a relay, and serve no site. It joins tiers on --uplink, and needs no --bridge.")
+    private @Nullable Address servesKeyFrames;
+
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // it only prints
     public void run() {
         HeapHeadroom.keep();
+        if (servesKeyFrames != null && bridge == null && channels == null && http == null && keyFrameServers.isEmpty()) {
+            serveKeyFrames(servesKeyFrames);
+        } else if (servesKeyFrames == null && bridge != null) {
+            serveSite(bridge);
+        } else {
+            throw new BadInputException("give --bridge for a site's relay, or only --keys and --uplink with --serve-key-frames");
+        }
+    }
+
+    private void serveKeyFrames(Address address) {
+        Credentials credentials = Credentials.load(keys);
+        if (credentials.identity().role() != Identity.Role.RELAY) {
+            throw new BadInputException("the certificate in " + keys + " is not that of a relay");
+        }
+        try (RealPlatform platform = RealPlatform.startNode(credentials)) {
+            JoinedInterface tiers = new JoinedInterface(uplink);
+            tiers.showTo(new KeyFrameServer(platform, address, tiers));
+            ReadyFile.announce(spec, "serving key frames on " + address);
+            platform.awaitFailure();
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // it only prints
+    private void serveSite(String bridge) {
         if (http == null && (channels == null || tls.isGiven())) {
             throw new BadInputException(
                     "give --channels for boxes, --http for phones, or both; the flags for TLS need --http");
@@ -119,7 +151,7 @@ public final class RelayCommand implements Runnable {
                             ? Map::of
                             : follow(platform, "channel list", channels, file -> BoxAddresses.read(file, LOG::info)),
                     slate == null ? () -> builtIn : follow(platform, "slate", slate, Slate::read),
-                    Runtime.getRuntime().maxMemory() / HEAP_PARTS_PER_CACHE);
+                    Runtime.getRuntime().maxMemory() / HEAP_PARTS_PER_CACHE, keyFrameServers);
             PhonePort door = http == null ? null : new PhonePort(platform, http, tls.settings());
             RelayNode relay = new RelayNode(
                     platform,

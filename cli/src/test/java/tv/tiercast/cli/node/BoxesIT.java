@@ -32,6 +32,11 @@ class BoxesIT {
         assertThat(run(home, "repair.py")).contains("gets no repair", "under the next relay");
     }
 
+    @Test
+    void aChannelThatTheSiteLacksStartsFromAKeyFrameUpstream(@TempDir Path home) throws Exception {
+        assertThat(run(home, "first_picture.py")).contains("after the death", "fetches nothing");
+    }
+
     /** What a script in {@code tools/boxes} prints. It must succeed. */
     static String run(Path home, String script, String... arguments) throws Exception {
         String program =

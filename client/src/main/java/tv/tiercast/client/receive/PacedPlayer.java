@@ -67,6 +67,8 @@ public final class PacedPlayer {
         } else {
             next = tier.readFrom(frame -> isKeyAged(frame, LEAST_DELAY_MS, nowMs));
             next = next != null ? next : tier.readFrom(frame -> isKeyAged(frame, 0, nowMs));
+            // A key frame may have begun already.
+            next = next != null ? next : tier.readAll(piece -> nowMs - piece.beganMs() <= MOST_DELAY_MS);
         }
         splicer.switchTo(
                 next != null ? next : tier.readAll(piece -> piece.beganMs() >= assignedMs || isNextKey(piece)),
@@ -98,6 +100,11 @@ public final class PacedPlayer {
         outlet.setTime(nowMs);
         resumes = false;
         splicer.showSlate(slate, likely, nowMs + outlet.backlogMs() - LEAST_DELAY_MS);
+    }
+
+    /** Whether it plays a tier, and so can wait for the next one's key frame. */
+    public boolean hasTier() {
+        return splicer.playing() != null;
     }
 
     public boolean showsSlate() {

@@ -40,6 +40,7 @@ public final class TierCache {
     private volatile Link newest = oldest;
     private volatile @Nullable MediaFrame newestLead;
     private volatile long heardMs;
+    private volatile boolean hasHadKeyFrame;
     private long countedSecond;
     private int piecesInSecond;
 
@@ -53,6 +54,16 @@ public final class TierCache {
         if (heardMs != nowMs) {
             heardMs = nowMs;
         }
+        take(data, length, nowMs, keepMs);
+    }
+
+    /** The same for one that is given late. Their times must not go back. */
+    public synchronized void onEarlierDatagram(byte[] data, long arrivedMs, long nowMs) {
+        heardMs = nowMs;
+        take(data, data.length, arrivedMs, KEEP_MS);
+    }
+
+    private void take(byte[] data, int length, long nowMs, long keepMs) {
         demuxer.onDatagram(data, length, nowMs);
         if (!demuxer.pieces.isEmpty()) {
             publish();
@@ -78,6 +89,10 @@ public final class TierCache {
     public @Nullable TsProgram program() {
         StreamPiece last = newest.piece;
         return last == null ? null : last.program();
+    }
+
+    public boolean hasHadKeyFrame() {
+        return hasHadKeyFrame;
     }
 
     public boolean isScrambled() {
@@ -123,8 +138,8 @@ public final class TierCache {
     }
 
     private void publish() {
-        if (heardMs / 1_000 != countedSecond) {
-            countedSecond = heardMs / 1_000;
+        if (demuxer.heardMs() / 1_000 != countedSecond) {
+            countedSecond = demuxer.heardMs() / 1_000;
             piecesInSecond = 0;
         }
         for (StreamPiece piece = demuxer.pieces.poll(); piece != null; piece = demuxer.pieces.poll()) {
@@ -137,6 +152,7 @@ public final class TierCache {
                     newestLead = frame;
                     if (frame.key) {
                         beforeKeys.add(newest);
+                        hasHadKeyFrame = true;
                     }
                 }
                 newest = link;

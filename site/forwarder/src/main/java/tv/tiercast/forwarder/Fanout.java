@@ -334,6 +334,11 @@ final class Fanout implements Holdings {
         }
     }
 
+    /** What neither groups nor handoffs take, and no planned cut is about to. */
+    long spareKbps(long nowUs) {
+        return Math.max(0, Math.min(ledger.budgetKbps(), handoffRoomKbps(nowUs)) - traffic.loadKbps());
+    }
+
     /** Only the moves that fit a planned cut get the room that it will take away, so that later ones cannot run into its start. */
     private long handoffRoomKbps(long nowUs) {
         long budgetKbps = Math.max(ledger.budgetKbps(), nowUs < uncutUntilUs ? uncutKbps : 0);

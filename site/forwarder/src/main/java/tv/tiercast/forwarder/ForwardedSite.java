@@ -110,6 +110,10 @@ final class ForwardedSite {
         return fanout.plane();
     }
 
+    long spareKbps(long nowUs) {
+        return fanout.spareKbps(nowUs);
+    }
+
     SiteReadings readings() {
         return readings;
     }

@@ -26,6 +26,7 @@ class PlannedRoomTest {
     void theRoomShrinksOnlyAtTheStart() {
         assertThat(roomKbpsUnder(PlannedBudgets.at(START_MS - 1, planned))).isEqualTo(10_000);
         assertThat(fanout.ledger().budgetKbps()).isEqualTo(3_000);
+        assertThat(fanout.spareKbps(0)).as("what relays may fetch in").isEqualTo(3_000);
         assertThat(roomKbpsUnder(PlannedBudgets.at(START_MS, planned))).isEqualTo(3_000);
     }
 
@@ -49,6 +50,7 @@ class PlannedRoomTest {
         fanout.fallBack(lowered, 0);
 
         assertThat(fanout.loadKbps()).isEqualTo(9_000);
+        assertThat(fanout.spareKbps(0)).isZero();
         assertThat(roomKbpsUnder(PlannedBudgets.at(START_MS, planned))).isEqualTo(fanout.loadKbps());
     }
 

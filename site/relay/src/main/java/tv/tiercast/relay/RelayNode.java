@@ -1,5 +1,6 @@
 package tv.tiercast.relay;
 
+import tv.tiercast.relay.start.KeyFrameFetcher;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ListMultimap;
@@ -64,6 +65,7 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
     private final LinePorts ports;
     private final @Nullable PhoneDoor door;
     private final Loop loop;
+    private final @Nullable KeyFrameFetcher fetcher;
     private final UplinkTiers tiers;
     private final Showings showings;
     private final ViewerPort agent;
@@ -104,7 +106,8 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
         loop = platform.newLoop("relay");
         run = platform.randomLong();
         succession = new RelaySuccession(signs, run);
-        tiers = new UplinkTiers(loop::nowMs, settings.cacheBytes());
+        fetcher = settings.keyFrameServers().isEmpty() ? null : new KeyFrameFetcher(platform, settings.keyFrameServers());
+        tiers = new UplinkTiers(loop::nowMs, settings.cacheBytes(), fetcher);
         showings = new Showings(platform, loop, ports.senders(), tiers, new ChannelSlates(settings.slate(), () -> guide, tiers));
         agent = new ViewerPort(platform, loop, settings.agent(), settings.standby());
         stalls = new StallGuard(loop);
@@ -148,6 +151,9 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
 
     private void obey(RelayOrders orders) throws InvalidProtocolBufferException {
         stalls.onAnswer(orders.getBeat());
+        if (fetcher != null) {
+            fetcher.setRoom(orders.getSpareKbps());
+        }
         held.onSaved(orders.getRequestsSaved());
         agent.learnOf(orders.getAgentsList().stream().map(Address::parse).toList());
         boxes = orders.hasBoxes() ? orders.getBoxes() : boxes;

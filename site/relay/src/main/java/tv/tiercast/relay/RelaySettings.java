@@ -1,5 +1,6 @@
 package tv.tiercast.relay;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,4 +22,5 @@ public record RelaySettings(
         @Nullable Address standby,
         Supplier<Map<Integer, BoxAddress>> addresses,
         Supplier<Slate> slate,
-        long cacheBytes) {}
+        long cacheBytes,
+ List<Address> keyFrameServers) {}

@@ -139,7 +139,7 @@ final class RelayRig {
     Machine startRelay(String name) {
         Machine machine = machine(Identity.Role.RELAY, name);
         RelaySettings settings =
-                new RelaySettings(0, FORWARDER, agentFlag, null, () -> addresses, Slate::builtIn, 1 << 30);
+                new RelaySettings(0, FORWARDER, agentFlag, null, () -> addresses, Slate::builtIn, 1 << 30, List.of());
         machine.start(platform ->
                 new RelayNode(platform, settings, new SimulatedPorts(), new SimulatedSigns(), new SimulatedDoor()));
         run(1_500);

@@ -134,6 +134,9 @@ public final class Showing {
             followedMs = nowMs;
             tier = null;
             player.awaitNothing();
+            if (place.getKbps() > 0 && !player.hasTier()) {
+                tiers.hasten(place, nowMs);
+            }
         }
         boolean denied = place.getKbps() == 0 && (admitted || hadTier || (viewer != null && viewer.refusal() != null));
         if ((denied || nowMs >= slateAtMs) && !player.showsSlate()) {

@@ -1,5 +1,7 @@
 package tv.tiercast.relay.play;
 
+import tv.tiercast.relay.start.KeyFrameFetcher;
+import tv.tiercast.relay.start.HeadStart;
 import com.google.common.cache.CacheBuilder;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +41,8 @@ public final class UplinkTiers implements Uplink.Tap {
     /** One sender's datagrams to one group. */
     private static final class Inflow {
         final int source;
-        final TierCache cache;
+        volatile TierCache cache;
+        volatile boolean claimed;
         volatile int kbps = UNWATCHED_KBPS;
         long bytesInPeriod;
 
@@ -61,12 +64,16 @@ public final class UplinkTiers implements Uplink.Tap {
             .<Long, TsProgram>build()
             .asMap();
 
+    private final Map<Long, HeadStart> starts = new ConcurrentHashMap<>();
+    private final @Nullable KeyFrameFetcher fetcher;
+
     private long keepMs = TierCache.KEEP_MS;
     private long periodMs;
     private volatile long skips;
 
     /** @param mostBytes for all caches. Past it they keep less, and fewer channel changes are quick. */
-    public UplinkTiers(LongSupplier clockMs, long mostBytes) {
+    public UplinkTiers(LongSupplier clockMs, long mostBytes, @Nullable KeyFrameFetcher fetcher) {
+        this.fetcher = fetcher;
         this.clockMs = clockMs;
         this.mostBytes = mostBytes;
         this.periodMs = clockMs.getAsLong();
@@ -85,9 +92,18 @@ public final class UplinkTiers implements Uplink.Tap {
         }
         inflow.bytesInPeriod += length;
         try {
+            HeadStart start = starts.isEmpty() ? null : startOf(address, source);
+            if (start != null) {
+                if (start.hold(data, whole ? length : 0, nowMs)) {
+                    return;
+                }
+                inflow.cache = start.cache;
+                starts.remove(address, start);
+            }
             inflow.cache.onDatagram(data, whole ? length : 0, nowMs, keepMs);
         } catch (RuntimeException e) {
             groups.remove(address);
+            starts.remove(address);
             if (failures.admit(GroupAddress.format(address), nowMs)) {
                 LOG.error("Cannot read {}, and starts it afresh", GroupAddress.format(address, source), e);
             }
@@ -108,11 +124,47 @@ public final class UplinkTiers implements Uplink.Tap {
     /** The assigned group, if it is arriving. Of several senders to a group without a source, the first counts. */
     @Nullable
     TierCache find(Assignment assignment, long nowMs) {
+        HeadStart start = startOf(assignment.getAddress(), assignment.getSource());
+        if (start != null && !isSpent(start, nowMs)) {
+            return start.cache.hasHadKeyFrame() ? start.cache : null;
+        }
+        Inflow inflow = arriving(assignment, nowMs);
+        if (inflow == null) {
+            return null;
+        }
+        inflow.kbps = assignment.getKbps();
+        inflow.claimed = true;
+        return inflow.cache;
+    }
+
+    /** For a viewer that has no picture. Has the group's last key frame fetched, unless the site has one or somebody waits for the next. */
+    void hasten(Assignment assignment, long nowMs) {
+        Inflow inflow = arriving(assignment, nowMs);
+        if (fetcher != null
+                && fetcher.mayFetch(assignment.getKbps())
+                && (inflow == null || !(inflow.claimed || inflow.cache.hasHadKeyFrame()))) {
+            HeadStart start = new HeadStart(new GroupAddress(assignment.getAddress(), assignment.getSource()), assignment.getKbps(), nowMs);
+            if (start.equals(starts.merge(assignment.getAddress(), start, (earlier, next) -> isSpent(earlier, nowMs) ? next : earlier))) {
+                fetcher.fetch(start);
+            }
+        }
+    }
+
+    /** Its multicast has never come. */
+    private static boolean isSpent(HeadStart start, long nowMs) {
+        return start.isOver() && nowMs - start.cache.heardMs() >= GONE_MS;
+    }
+
+    private @Nullable HeadStart startOf(long address, int source) {
+        HeadStart start = starts.get(address);
+        return start != null && (start.group.source() == 0 || start.group.source() == source) ? start : null;
+    }
+
+    private @Nullable Inflow arriving(Assignment assignment, long nowMs) {
         for (Inflow inflow : groups.getOrDefault(assignment.getAddress(), List.of())) {
             if ((assignment.getSource() == 0 || assignment.getSource() == inflow.source)
                     && nowMs - inflow.cache.heardMs() < GONE_MS) {
-                inflow.kbps = assignment.getKbps();
-                return inflow.cache;
+                return inflow;
             }
         }
         return null;
@@ -139,6 +191,7 @@ public final class UplinkTiers implements Uplink.Tap {
     }
 
     private void beginPeriod(long nowMs) {
+        starts.values().removeIf(start -> isSpent(start, nowMs));
         long bytes = 0;
         for (Map.Entry<Long, List<Inflow>> group : groups.entrySet()) {
             List<Inflow> live = new ArrayList<>(group.getValue());
