@@ -488,10 +488,19 @@ class OpeningTest extends ScriptedChain {
         assertThat(forwarder.table.budgetKbps()).isEqualTo(50_000);
     }
 
+    private KeptSite.Builder keptWithItsBase() {
+        KeptSite.Builder kept = shard.keeper.toMessage().toBuilder();
+        kept.getChainBuilder()
+                .clearSnapshot()
+                .clearDelivered()
+                .setBase(shard.base().snapshot());
+        return kept;
+    }
+
     /** A forwarder of 0.5.0 rebuilds its snapshots from a ledger that has no tickets. */
     @Test
     void ticketTermsSurviveAnOpeningFromAnOldForwardersTable() {
-        KeptSite.Builder kept = shard.keeper.toMessage().toBuilder();
+        KeptSite.Builder kept = keptWithItsBase();
         kept.getChainBuilder()
                 .getBaseBuilder()
                 .addTicketIssuedUs(77)
@@ -499,7 +508,7 @@ class OpeningTest extends ScriptedChain {
                 .addTicketKeyId(1)
                 .addTicketPort("pon1");
         forwarder.runsOldRelease = true;
-        shard.keeper = new ChainKeeper(kept.build());
+        shard.keeper = new ChainKeeper(UncountedChain.converted(kept.build()));
         assertThat(forwarder.table.version()).isEqualTo(shard.base().version());
 
         ModelAgent successor = startAllAgain(forwarder.ownDisk());
@@ -512,13 +521,13 @@ class OpeningTest extends ScriptedChain {
 
     @Test
     void aTermsPrioritySurvivesAForwarderThatDropsIt() {
-        KeptSite.Builder kept = shard.keeper.toMessage().toBuilder();
+        KeptSite.Builder kept = keptWithItsBase();
         SiteSnapshot.Builder base = kept.getChainBuilder().getBaseBuilder();
         base.addTicketIssuedUs(77).addTicketExpiresS(99).addTicketKeyId(1);
         forwarder.disks.add(
                 new ModelForwarder.Disk(base.build(), null, base.getOwner().getEpoch()));
         base.setTicketPriority(ByteString.copyFrom(new byte[] {Priority.BASIC_VALUE}));
-        shard.keeper = new ChainKeeper(kept.build());
+        shard.keeper = new ChainKeeper(UncountedChain.converted(kept.build()));
         forwarder.runsOldRelease = true;
 
         ModelAgent successor = startAllAgain(forwarder.ownDisk());

@@ -7,6 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.chain.ModelViewer.Request;
+import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.ledger.Priority;
 
@@ -184,7 +185,9 @@ class RollingForwardTest extends ScriptedChain {
         Request join = sendUnconfirmed(newcomer, 2);
         storeAnOpeningAndDie(startAllAgain(disk));
         KeptSite.Builder kept = shard.keeper.toMessage().toBuilder();
-        kept.getChainBuilder().getTailBuilder(0).clearSource();
+        ChainStep opening = Steps.parse(kept.getChain().getTail(0));
+        kept.getChainBuilder()
+                .setTail(0, opening.toBuilder().clearSource().build().toByteString());
         shard.keeper = new ChainKeeper(kept.build());
 
         await(startAllAgain(disk)::owns);
