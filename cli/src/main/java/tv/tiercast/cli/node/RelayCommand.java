@@ -1,7 +1,5 @@
 package tv.tiercast.cli.node;
 
-import tv.tiercast.relay.linux.JoinedInterface;
-import tv.tiercast.relay.start.KeyFrameServer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +19,10 @@ import tv.tiercast.config.network.BoxAddresses;
 import tv.tiercast.relay.RelayNode;
 import tv.tiercast.relay.RelaySettings;
 import tv.tiercast.relay.linux.BridgeLines;
+import tv.tiercast.relay.linux.JoinedInterface;
 import tv.tiercast.relay.linux.LoopbackSigns;
 import tv.tiercast.relay.linux.PhonePort;
+import tv.tiercast.relay.start.KeyFrameServer;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
@@ -53,10 +53,7 @@ public final class RelayCommand implements Runnable {
             description = "The relay's folder from 'tiercast keys enrol'.")
     private Path keys;
 
-    @Option(
-            names = "--bridge",
-            paramLabel = "NAME",
-            description = "The bridge that the forwarder steers.")
+    @Option(names = "--bridge", paramLabel = "NAME", description = "The bridge that the forwarder steers.")
     private @Nullable String bridge;
 
     @Option(
@@ -99,23 +96,35 @@ public final class RelayCommand implements Runnable {
     @Option(names = "--standby", paramLabel = "HOST:PORT", description = "The site's standby agent.")
     private @Nullable Address standby;
 
-    // Takes a change to a channel that the site does not carry from over a second to a quarter. It is off since it needs a
+    // Takes a change to a channel that the site does not carry from over a second to a quarter. It is off since it
+    // needs a
     // machine that has room for every tier. Turn it on where there is one. See journal/first-picture.md.
-    @Option(names = "--key-frames-from", paramLabel = "HOST:PORT", description = "A relay upstream that serves key frames. Repeat it for a second.")
+    @Option(
+            names = "--key-frames-from",
+            paramLabel = "HOST:PORT",
+            description = "A relay upstream that serves key frames. Repeat it for a second.")
     private List<Address> keyFrameServers = List.of();
 
-    @Option(names = "--serve-key-frames", paramLabel = "HOST:PORT", description = "Be such a relay, and serve no site. It joins tiers on --uplink, and needs no --bridge.")
+    @Option(
+            names = "--serve-key-frames",
+            paramLabel = "HOST:PORT",
+            description = "Be such a relay, and serve no site. It joins tiers on --uplink, and needs no --bridge.")
     private @Nullable Address servesKeyFrames;
 
     @Override
     public void run() {
         HeapHeadroom.keep();
-        if (servesKeyFrames != null && bridge == null && channels == null && http == null && keyFrameServers.isEmpty()) {
+        if (servesKeyFrames != null
+                && bridge == null
+                && channels == null
+                && http == null
+                && keyFrameServers.isEmpty()) {
             serveKeyFrames(servesKeyFrames);
         } else if (servesKeyFrames == null && bridge != null) {
             serveSite(bridge);
         } else {
-            throw new BadInputException("give --bridge for a site's relay, or only --keys and --uplink with --serve-key-frames");
+            throw new BadInputException(
+                    "give --bridge for a site's relay, or only --keys and --uplink with --serve-key-frames");
         }
     }
 
@@ -151,7 +160,8 @@ public final class RelayCommand implements Runnable {
                             ? Map::of
                             : follow(platform, "channel list", channels, file -> BoxAddresses.read(file, LOG::info)),
                     slate == null ? () -> builtIn : follow(platform, "slate", slate, Slate::read),
-                    Runtime.getRuntime().maxMemory() / HEAP_PARTS_PER_CACHE, keyFrameServers);
+                    Runtime.getRuntime().maxMemory() / HEAP_PARTS_PER_CACHE,
+                    keyFrameServers);
             PhonePort door = http == null ? null : new PhonePort(platform, http, tls.settings());
             RelayNode relay = new RelayNode(
                     platform,

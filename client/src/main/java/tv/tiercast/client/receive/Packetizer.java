@@ -1,11 +1,11 @@
 package tv.tiercast.client.receive;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import static tv.tiercast.client.receive.OutputUnit.PAYLOAD_BYTES;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import tv.tiercast.protocol.ts.TsPackets;
 

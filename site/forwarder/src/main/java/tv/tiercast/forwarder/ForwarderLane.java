@@ -228,7 +228,12 @@ final class ForwarderLane {
 
     private void onRelayBeat(Link link, ForwardedSite site, RelayBeat beat) {
         long nowUs = clockUs.getAsLong();
-        order(link, site.id(), relaysOf(site).onBeat(link, beat, nowUs).toBuilder().setSpareKbps(site.spareKbps(nowUs)).build());
+        order(
+                link,
+                site.id(),
+                relaysOf(site).onBeat(link, beat, nowUs).toBuilder()
+                        .setSpareKbps(site.spareKbps(nowUs))
+                        .build());
         relaysOf(site)
                 .tellStandbys((standby, notes) -> outbox.add(
                         standby, ForwarderEvent.newBuilder().setSite(site.id()).setLastingNotes(notes)));

@@ -1,6 +1,5 @@
 package tv.tiercast.relay;
 
-import tv.tiercast.relay.start.KeyFrameFetcher;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ListMultimap;
@@ -36,6 +35,7 @@ import tv.tiercast.relay.play.ChannelSlates;
 import tv.tiercast.relay.play.Showings;
 import tv.tiercast.relay.play.StallGuard;
 import tv.tiercast.relay.play.UplinkTiers;
+import tv.tiercast.relay.start.KeyFrameFetcher;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
@@ -106,9 +106,11 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
         loop = platform.newLoop("relay");
         run = platform.randomLong();
         succession = new RelaySuccession(signs, run);
-        fetcher = settings.keyFrameServers().isEmpty() ? null : new KeyFrameFetcher(platform, settings.keyFrameServers());
+        fetcher =
+                settings.keyFrameServers().isEmpty() ? null : new KeyFrameFetcher(platform, settings.keyFrameServers());
         tiers = new UplinkTiers(loop::nowMs, settings.cacheBytes(), fetcher);
-        showings = new Showings(platform, loop, ports.senders(), tiers, new ChannelSlates(settings.slate(), () -> guide, tiers));
+        showings = new Showings(
+                platform, loop, ports.senders(), tiers, new ChannelSlates(settings.slate(), () -> guide, tiers));
         agent = new ViewerPort(platform, loop, settings.agent(), settings.standby());
         stalls = new StallGuard(loop);
         ports.tapUplink(tiers);

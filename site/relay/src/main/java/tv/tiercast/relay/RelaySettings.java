@@ -23,4 +23,4 @@ public record RelaySettings(
         Supplier<Map<Integer, BoxAddress>> addresses,
         Supplier<Slate> slate,
         long cacheBytes,
- List<Address> keyFrameServers) {}
+        List<Address> keyFrameServers) {}

@@ -1,7 +1,5 @@
 package tv.tiercast.relay;
 
-import tv.tiercast.relay.play.Showings;
-import tv.tiercast.relay.play.Senders;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -47,6 +45,8 @@ import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.relay.box.LinePorts;
 import tv.tiercast.relay.phone.PhoneCall;
 import tv.tiercast.relay.phone.PhoneDoor;
+import tv.tiercast.relay.play.Senders;
+import tv.tiercast.relay.play.Showings;
 import tv.tiercast.relay.play.StreamSink;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;

@@ -1,12 +1,12 @@
 package tv.tiercast.relay.box;
 
-import tv.tiercast.relay.play.Senders;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.protocol.BoxAddress;
+import tv.tiercast.relay.play.Senders;
 import tv.tiercast.relay.play.StreamSink;
 
 /** The ports of a site's switch, as the relay uses them. */

@@ -1,6 +1,5 @@
 package tv.tiercast.relay.linux;
 
-import tv.tiercast.relay.play.Senders;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Suppliers;
@@ -24,6 +23,7 @@ import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.relay.box.LinePorts;
+import tv.tiercast.relay.play.Senders;
 import tv.tiercast.relay.play.StreamSink;
 import tv.tiercast.relay.repair.BoxRepair;
 import tv.tiercast.runtime.Loop;
@@ -148,14 +148,13 @@ public final class BridgeLines implements LinePorts {
         // The group names the sender, so that every relay is the same one to a box.
         DatagramPacker packer =
                 new DatagramPacker(address.rtp(), address.address().group(), rtpNumbers);
-        StreamDrops drops =
-                new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index));
+        StreamDrops drops = new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index));
         BoxRepair repair = address.rtp()
                 ? new BoxRepair(
                         rtcp.repairsOf(index), ThreadLocalRandom.current().nextInt())
                 : null;
-        LineStream stream = new LineStream(
-                () -> new LineSocket(index, address.address()), packer, lineKbps, drops, repair);
+        LineStream stream =
+                new LineStream(() -> new LineSocket(index, address.address()), packer, lineKbps, drops, repair);
         if (address.rtp()) {
             rtcp.addTarget(address.address().source());
             stream.whenClosed(rtcp.register(index, address.address().group(), stream));

@@ -62,7 +62,7 @@ final class LineStream implements StreamSink {
     }
 
     synchronized void onNack(List<Integer> numbers) {
- SendBuffer own = SendBuffer.ofThisThread();
+        SendBuffer own = SendBuffer.ofThisThread();
         RepairOutlet outlet = new RepairOutlet() {
             @Override
             public ByteBuffer buffer() {
@@ -89,7 +89,7 @@ final class LineStream implements StreamSink {
             }
             if (socket != null) {
                 SendBuffer scratch = SendBuffer.ofThisThread();
- int bytes = packer.pack(packets, length, scratch.bytes);
+                int bytes = packer.pack(packets, length, scratch.bytes);
                 int taken = socket.send(scratch.at, bytes, packer.fullBytes());
                 if (repair != null) {
                     repair.onSent(scratch.bytes, bytes, packer.fullBytes(), nowMs());

@@ -1,12 +1,12 @@
 package tv.tiercast.relay.linux;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
-import com.google.common.util.concurrent.Uninterruptibles;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.relay.play.Senders;
 import tv.tiercast.relay.play.Showings;

@@ -74,7 +74,7 @@ final class StreamDrops implements AutoCloseable {
     }
 
     private void countLeavers(PacketSocket socket) {
- ByteBuffer scratch = SendBuffer.ofThisThread().bytes;
+        ByteBuffer scratch = SendBuffer.ofThisThread().bytes;
         while (socket.poll(scratch)) {
             missingBytes -= Short.toUnsignedInt(scratch.getShort(LENGTH_AT)) - LineSocket.IP_AND_UDP_BYTES;
         }

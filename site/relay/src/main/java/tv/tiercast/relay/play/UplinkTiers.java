@@ -1,7 +1,5 @@
 package tv.tiercast.relay.play;
 
-import tv.tiercast.relay.start.KeyFrameFetcher;
-import tv.tiercast.relay.start.HeadStart;
 import com.google.common.cache.CacheBuilder;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +16,8 @@ import tv.tiercast.client.receive.TsProgram;
 import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.viewer.Assignment;
+import tv.tiercast.relay.start.HeadStart;
+import tv.tiercast.relay.start.KeyFrameFetcher;
 import tv.tiercast.runtime.RecentLines;
 
 /** A cache for each group that the uplink brings, whoever watches it. One thread feeds it, and any may look tiers up. */
@@ -143,8 +143,10 @@ public final class UplinkTiers implements Uplink.Tap {
         if (fetcher != null
                 && fetcher.mayFetch(assignment.getKbps())
                 && (inflow == null || !(inflow.claimed || inflow.cache.hasHadKeyFrame()))) {
-            HeadStart start = new HeadStart(new GroupAddress(assignment.getAddress(), assignment.getSource()), assignment.getKbps(), nowMs);
-            if (start.equals(starts.merge(assignment.getAddress(), start, (earlier, next) -> isSpent(earlier, nowMs) ? next : earlier))) {
+            HeadStart start = new HeadStart(
+                    new GroupAddress(assignment.getAddress(), assignment.getSource()), assignment.getKbps(), nowMs);
+            if (start.equals(starts.merge(
+                    assignment.getAddress(), start, (earlier, next) -> isSpent(earlier, nowMs) ? next : earlier))) {
                 fetcher.fetch(start);
             }
         }

@@ -109,7 +109,9 @@ public final class HeadStart {
 
     /** Of several programs' clocks, the first that was seen. */
     private long clockIn(byte[] data) {
-        for (int at = TsDatagrams.firstPacketAt(data, data.length); TsDatagrams.hasPacketAt(data, data.length, at); at += TsPackets.BYTES) {
+        for (int at = TsDatagrams.firstPacketAt(data, data.length);
+                TsDatagrams.hasPacketAt(data, data.length, at);
+                at += TsPackets.BYTES) {
             if (TsPackets.clock(data, at) != NO_TIME && (clockPid < 0 || clockPid == TsPackets.pid(data, at))) {
                 clockPid = TsPackets.pid(data, at);
                 return TsPackets.clock(data, at);

@@ -92,7 +92,8 @@ public final class KeyFrameFetcher implements LinkHandler {
     public void fetch(HeadStart start) {
         loop.execute(() -> {
             Link chosen = server;
-            if (chosen == null || shareKbps(start.kbps + fetchedKbps()) < LEAST_TIMES_RATE * (start.kbps + fetchedKbps())) {
+            if (chosen == null
+                    || shareKbps(start.kbps + fetchedKbps()) < LEAST_TIMES_RATE * (start.kbps + fetchedKbps())) {
                 start.end(loop.nowMs());
             } else {
                 Fetch fetch = new Fetch(++lastId, start, chosen, loop.nowMs());
@@ -131,7 +132,9 @@ public final class KeyFrameFetcher implements LinkHandler {
     public void onClose(Link link) {
         setAnswering(link, false);
         servers.remove(link);
-        List.copyOf(fetches.values()).stream().filter(fetch -> fetch.server.equals(link)).forEach(this::end);
+        List.copyOf(fetches.values()).stream()
+                .filter(fetch -> fetch.server.equals(link))
+                .forEach(this::end);
     }
 
     private static void greet(Link link) {
@@ -140,7 +143,11 @@ public final class KeyFrameFetcher implements LinkHandler {
 
     private void setAnswering(Link link, boolean answers) {
         servers.replace(link, answers);
-        server = servers.entrySet().stream().filter(Map.Entry::getValue).map(Map.Entry::getKey).findFirst().orElse(null);
+        server = servers.entrySet().stream()
+                .filter(Map.Entry::getValue)
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Half of the room, since handoffs use it too. The forwarder's figure may be from before these tiers were joined. */
@@ -157,7 +164,8 @@ public final class KeyFrameFetcher implements LinkHandler {
         if (!fetches.containsKey(fetch.id) || fetch.start.hasEnough()) {
             return;
         }
-        long kbps = Math.min((long) MOST_TIMES_RATE * fetch.start.kbps, shareKbps(fetchedKbps()) * fetch.start.kbps / fetchedKbps());
+        long kbps = Math.min(
+                (long) MOST_TIMES_RATE * fetch.start.kbps, shareKbps(fetchedKbps()) * fetch.start.kbps / fetchedKbps());
         if (kbps < fetch.start.kbps) {
             end(fetch);
             return;
@@ -185,7 +193,8 @@ public final class KeyFrameFetcher implements LinkHandler {
         fetch.next = part.getNext();
         for (int i = 0; i < part.getDatagramsCount(); i++) {
             // By the time of asking, which the part's own length does not disturb.
-            fetch.start.onFetched(part.getDatagrams(i).toByteArray(), fetch.askedMs - Math.max(0, part.getAgesMs(i)), nowMs);
+            fetch.start.onFetched(
+                    part.getDatagrams(i).toByteArray(), fetch.askedMs - Math.max(0, part.getAgesMs(i)), nowMs);
         }
         long dueMs = fetch.askedMs + Math.max(PART_MS / 4, (bytes * 8L + fetch.askedKbps - 1) / fetch.askedKbps);
         loop.schedule(Math.max(0, dueMs - nowMs), MILLISECONDS, () -> ask(fetch));

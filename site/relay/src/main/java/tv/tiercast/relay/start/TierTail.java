@@ -69,7 +69,8 @@ final class TierTail {
     }
 
     synchronized void forgetOld(long nowMs) {
-        while (!byNumber.isEmpty() && (bytes > MOST_BYTES || nowMs - byNumber.firstEntry().getValue().atMs > OLDEST_KEY_MS + TABLES_MS)) {
+        while (!byNumber.isEmpty()
+                && (bytes > MOST_BYTES || nowMs - byNumber.firstEntry().getValue().atMs > OLDEST_KEY_MS + TABLES_MS)) {
             bytes -= byNumber.pollFirstEntry().getValue().data.length;
         }
     }
@@ -81,7 +82,9 @@ final class TierTail {
         for (Kept each : byNumber.headMap(number, false).values()) {
             byte[] data = each.data;
             for (int at = TsDatagrams.firstPacketAt(data, data.length);
-                    each.atMs >= sinceMs && tables.size() < MOST_TABLE_BYTES && TsDatagrams.hasPacketAt(data, data.length, at);
+                    each.atMs >= sinceMs
+                            && tables.size() < MOST_TABLE_BYTES
+                            && TsDatagrams.hasPacketAt(data, data.length, at);
                     at += TsPackets.BYTES) {
                 int pid = TsPackets.pid(data, at);
                 if (TsPackets.startsUnit(data, at) && TsPackets.hasContent(data, at) && pid >> 4 != 1) {

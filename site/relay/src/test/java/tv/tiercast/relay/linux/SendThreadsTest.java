@@ -41,7 +41,9 @@ class SendThreadsTest {
 
     @Test
     void fewStreamsStayOnTheLoop() {
-        senders.share(IntStream.range(0, 399).boxed().toList(), (stream, scratch) -> scratches.put(Thread.currentThread(), scratch));
+        senders.share(
+                IntStream.range(0, 399).boxed().toList(),
+                (stream, scratch) -> scratches.put(Thread.currentThread(), scratch));
 
         assertThat(scratches).containsOnlyKeys(Thread.currentThread());
     }

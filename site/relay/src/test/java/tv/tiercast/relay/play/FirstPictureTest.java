@@ -1,18 +1,18 @@
 package tv.tiercast.relay.play;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import java.util.function.BiConsumer;
-import com.google.protobuf.ByteString;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static tv.tiercast.protocol.ts.TsPackets.BYTES;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,7 +40,8 @@ import tv.tiercast.simulator.World;
 /** The slate's loop serves as a programme, and is padded to the tier's rate. */
 class FirstPictureTest {
     private static final int KBPS = 2_000;
-    private static final Assignment PLACE = Assignment.newBuilder().setAddress(77).setSource(1).setKbps(KBPS).build();
+    private static final Assignment PLACE =
+            Assignment.newBuilder().setAddress(77).setSource(1).setKbps(KBPS).build();
     private static final Address SERVER = Address.loopback(7700);
 
     private final World world = new World(1);
@@ -83,7 +84,9 @@ class FirstPictureTest {
             afterKeyFrame(phaseMs);
             long askedMs = watch(joinMs, 4_000);
 
-            assertThat(firstPictureMs - askedMs).as("%d ms after a key frame", phaseMs).isLessThan(phaseMs < 300 ? 330 : 80);
+            assertThat(firstPictureMs - askedMs)
+                    .as("%d ms after a key frame", phaseMs)
+                    .isLessThan(phaseMs < 300 ? 330 : 80);
             assertUnbroken();
         }
         assertThat(joined).containsExactly(new GroupAddress(77, 1));
@@ -130,7 +133,9 @@ class FirstPictureTest {
         watch(0, 5_000);
 
         assertThat(requests).hasSizeBetween(2, 6);
-        assertThat(shown.subList(shown.size() - 25, shown.size())).isSubsetOf(sent).isSorted();
+        assertThat(shown.subList(shown.size() - 25, shown.size()))
+                .isSubsetOf(sent)
+                .isSorted();
     }
 
     @Test
@@ -148,7 +153,8 @@ class FirstPictureTest {
         Random random = new Random(1);
         Address garbler = Address.loopback(7702);
         serveBy(garbler, (link, request) -> {
-            TailPart.Builder part = TailPart.newBuilder().setFetch(request.getFetch()).setNext(random.nextInt(50));
+            TailPart.Builder part =
+                    TailPart.newBuilder().setFetch(request.getFetch()).setNext(random.nextInt(50));
             for (int left = random.nextInt(9); left > 0; left--) {
                 byte[] noise = new byte[random.nextInt(1_400)];
                 random.nextBytes(noise);
@@ -238,7 +244,10 @@ class FirstPictureTest {
         for (int at = length; at < packets.length; at += BYTES) {
             ByteBuffer.wrap(packets).putInt(at, 0x471FFF10);
         }
-        ByteBuffer whole = ByteBuffer.allocate(12 + packets.length).putInt(0x8021_0000 | (char) number++).putLong(9).put(packets);
+        ByteBuffer whole = ByteBuffer.allocate(12 + packets.length)
+                .putInt(0x8021_0000 | (char) number++)
+                .putLong(9)
+                .put(packets);
         byte[] datagram = Arrays.copyOfRange(whole.array(), rtp ? 0 : 12, whole.capacity());
         server.onDatagram(77, 1, datagram, datagram.length, true, 0);
         world.after(Duration.ofMillis(multicastDelayMs), () -> {
