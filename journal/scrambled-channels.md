@@ -32,7 +32,7 @@ VLC descrambled what libdvbcsa had scrambled, with two keys in turn (`tools/boxe
 |---|---|---|
 | A planned move, three moves with two players | 0 | |
 | A cut, eight channels whose key frames are evenly out of step | 5 to 59, mean 31 | 2 to 56, mean 26 |
-| The relay is killed, once | 5 | |
+| The relay is killed: once, and at four boxes by a tester, a model | 5, and stills of 0.2 to 2.1 s | |
 
 The first four cuts lost 57, 20, 53 and 53, and I suspected a missed key frame. They were chance. A cut can lose a little more than one interval of 50, in the clear too:
 the old group ends before the new one arrives, and a key frame that falls between is lost. With no such gap, a sweep of all phases in a test loses one interval at most.
