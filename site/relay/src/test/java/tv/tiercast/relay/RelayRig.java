@@ -45,6 +45,8 @@ import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.relay.box.LinePorts;
 import tv.tiercast.relay.phone.PhoneCall;
 import tv.tiercast.relay.phone.PhoneDoor;
+import tv.tiercast.relay.play.Senders;
+import tv.tiercast.relay.play.Showings;
 import tv.tiercast.relay.play.StreamSink;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
@@ -137,7 +139,7 @@ final class RelayRig {
     Machine startRelay(String name) {
         Machine machine = machine(Identity.Role.RELAY, name);
         RelaySettings settings =
-                new RelaySettings(0, FORWARDER, agentFlag, null, () -> addresses, Slate::builtIn, 1 << 30);
+                new RelaySettings(0, FORWARDER, agentFlag, null, () -> addresses, Slate::builtIn, 1 << 30, List.of());
         machine.start(platform ->
                 new RelayNode(platform, settings, new SimulatedPorts(), new SimulatedSigns(), new SimulatedDoor()));
         run(1_500);
@@ -262,6 +264,11 @@ final class RelayRig {
         }
 
         @Override
+        public boolean isThreadSafe() {
+            return true;
+        }
+
+        @Override
         public Optional<String> fault() {
             return Optional.ofNullable(sendFailure);
         }
@@ -271,6 +278,8 @@ final class RelayRig {
     }
 
     private final class SimulatedPorts implements LinePorts {
+        private final byte[] scratch = new byte[Showings.SCRATCH_BYTES];
+
         @Override
         public void listen(BiConsumer<String, List<IgmpRecord>> listener) {
             hearers.add(listener);
@@ -279,6 +288,16 @@ final class RelayRig {
         @Override
         public void tapUplink(Uplink.Tap tap) {
             taps.add(tap);
+        }
+
+        @Override
+        public Senders senders() {
+            return new Senders() {
+                @Override
+                public <T> void share(List<T> items, BiConsumer<T, byte[]> job) {
+                    items.forEach(item -> job.accept(item, scratch));
+                }
+            };
         }
 
         @Override
