@@ -114,7 +114,7 @@ def tell(folder: Path, kbps: int, size: str, rounds: int) -> None:
     site.relay_flags += "".join(f" --key-frames-from 127.0.0.1:{path.port}" for path in paths)
     with ThreadPoolExecutor() as pool:
         encoding = pool.submit(encode, folder / "0.ts", 0, kbps, size, 180 + 10 * rounds)
-        site.start(CHANNELS, [kbps])
+        site.start(CHANNELS, [kbps], relays=1)
         for port in SERVER_PORTS:
             site.spawn(f"server-{port}", f"relay --keys keys/relay --uplink tv{site.plain} --serve-key-frames 127.0.0.1:{port}")
             await_that("the server is ready", lambda: "relay ready" in site.log_of(f"server-{port}"))
@@ -146,6 +146,7 @@ def tell(folder: Path, kbps: int, size: str, rounds: int) -> None:
         change(site, next(channels))  # a server joins a tier when it is first asked for
     scene("at first")
     measure("With a relay upstream")
+    site.start_standby()
     site.nodes["relay-0"].kill()
     site.nodes[f"server-{SERVER_PORTS[paths.index(max(paths, key=lambda path: path.returned_bytes))]}"].kill()
     scene("after the death of the site's relay and of the server that it used")

@@ -140,6 +140,11 @@ class Site:
         self.spawn(name, f"relay --keys keys/relay --bridge br0 --uplink up0 {self.relay_flags}")
         await_that(f"{name} is ready", lambda: "relay ready" in self.log_of(name))
 
+    def start_standby(self) -> None:
+        """For a story that begins with one relay, since a standby would take over whenever a busy machine starves the first."""
+        self.start_relay("relay-1")
+        time.sleep(3)  # until it has cached the tiers
+
     def spawn(self, name: str, command: str) -> None:
         with (self.folder / f"{name}.log").open("wb") as log:
             self.nodes[name] = subprocess.Popen([*self.wrappers.get(name, []), LAUNCHER, *command.split()],

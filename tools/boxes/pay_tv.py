@@ -58,7 +58,7 @@ def tell(folder: Path) -> None:
     with ThreadPoolExecutor() as pool:
         encoding = [pool.submit(lambda rung: scramble(encode(folder / f"{rung}.ts", rung, TIERS_KBPS[rung], "320x180", 180)), rung)
                     for rung in (LOW, HIGH)]
-        site.start(2, TIERS_KBPS)
+        site.start(2, TIERS_KBPS, relays=1)
     clips = [each.result() for each in encoding]
     query = f"?device=tv&ticket={site.run('ticket 9 --site 0').stdout.strip()}"
     broadcast(list(zip(clips, TIERS_KBPS)), 2)
@@ -80,6 +80,7 @@ def tell(folder: Path) -> None:
         site.run(f"budget 0 {mbps}")
         scene(name, since_s, rung)
     players.pop().stop()  # its connection ends with the relay
+    site.start_standby()
     since_s = time.monotonic()
     site.nodes["relay-0"].kill()
     scene("the relay's death", since_s, HIGH, 100)

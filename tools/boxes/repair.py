@@ -76,7 +76,7 @@ def tell(folder: Path, kbps: int, size: str, seconds: float) -> None:
     lines = {line: LossyLine(line, 0.02) for line in NAMES}
     with ThreadPoolExecutor() as pool:
         encoding = [pool.submit(encode, folder / f"{rung}.ts", rung, tiers[rung], ("320x180", size)[rung], int(120 + 3 * seconds)) for rung in (0, 1)]
-        site.start(len(NAMES), tiers, scheme="rtp://")
+        site.start(len(NAMES), tiers, relays=1, scheme="rtp://")
     clips = [each.result() for each in encoding]
     place = {checksum: number for clip in clips for number, checksum in enumerate(clean_checksums(clip))}
     ticket = site.run(f"ticket {CLIENT} --site 0").stdout.strip()
@@ -115,6 +115,7 @@ def tell(folder: Path, kbps: int, size: str, seconds: float) -> None:
     for line in NAMES:
         print(site.run(f"why {line} --site 0").stdout)
     check_stranger(site)
+    site.start_standby()
     site.nodes["relay-0"].kill()
     await_that("the standby serves", lambda: "Serves the boxes" in site.log_of("relay-1"))
     time.sleep(0.5)

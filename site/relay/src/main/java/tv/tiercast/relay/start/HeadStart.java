@@ -1,5 +1,7 @@
 package tv.tiercast.relay.start;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static tv.tiercast.protocol.ts.TsPackets.NO_TIME;
 
 import java.util.ArrayList;
@@ -16,6 +18,10 @@ import tv.tiercast.protocol.ts.TsPackets;
  * thread may use it.
  */
 public final class HeadStart {
+    private static final Logger LOG = LoggerFactory.getLogger(HeadStart.class);
+    /** A stream that has had no reading of its clock for this long gives no place to meet. */
+    private static final long CLOCKLESS_MS = 500;
+
     @SuppressWarnings("ArrayRecordComponent") // never compared
     private record Held(byte[] data, long arrivedMs) {}
 
@@ -71,6 +77,8 @@ public final class HeadStart {
                 fedTicks = ticks;
                 examined = 0;
                 meet(nowMs);
+            } else if (arrivedMs - fetched.get(0).arrivedMs > CLOCKLESS_MS) {
+                end(nowMs);
             }
         }
     }
@@ -102,7 +110,12 @@ public final class HeadStart {
     private void feed(List<Held> datagrams, long nowMs) {
         for (Held each : datagrams) {
             fedMs = Math.max(fedMs, Math.min(nowMs, each.arrivedMs));
-            cache.onEarlierDatagram(each.data, fedMs, nowMs);
+            try {
+                cache.onEarlierDatagram(each.data, fedMs, nowMs);
+            } catch (RuntimeException e) {
+                LOG.error("Cannot read {}, and drops the rest of these datagrams", group, e);
+                break;
+            }
         }
         datagrams.clear();
     }

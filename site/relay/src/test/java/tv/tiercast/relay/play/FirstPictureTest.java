@@ -61,6 +61,7 @@ class FirstPictureTest {
     private long carriedFromMs = Long.MAX_VALUE;
     private long multicastDelayMs;
     private boolean rtp;
+    private boolean hasClock = true;
     private int number;
     private long keyMs;
     private long firstPictureMs;
@@ -136,6 +137,16 @@ class FirstPictureTest {
         assertThat(shown.subList(shown.size() - 25, shown.size()))
                 .isSubsetOf(sent)
                 .isSorted();
+    }
+
+    @Test
+    void aStreamWithoutAClockIsNotHeldUp() {
+        hasClock = false;
+        afterKeyFrame(400);
+        long askedMs = watch(0, 4_000);
+
+        assertThat(firstPictureMs - askedMs).isLessThan(1_000);
+        assertUnbroken();
     }
 
     @Test
@@ -239,6 +250,9 @@ class FirstPictureTest {
     private void send(PacedPlayer encoder) {
         byte[] packets = new byte[7 * BYTES];
         int length = encoder.take(packets, loop.nowMs());
+        for (int at = 0; at < length && !hasClock; at += BYTES) {
+            TsPackets.dropClock(packets, at);
+        }
         notePictures(packets, length, sent);
         keyMs = KeyFrames.startsInDatagram(packets, length) ? loop.nowMs() : keyMs;
         for (int at = length; at < packets.length; at += BYTES) {
