@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.call.ClusterOperator;
 import tv.tiercast.controller.call.Vitals;
+import tv.tiercast.controller.link.CommitRounds;
 import tv.tiercast.controller.link.SitePort;
 import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.ClusterView;
@@ -45,9 +46,12 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     private final LostSettings lostSettings;
     private final SitePort port;
     private final LinkGuard guard;
+    private final CommitRounds rounds = new CommitRounds();
     private final Map<Integer, ShardStateMachine> shards = new ConcurrentSkipListMap<>();
+    private final CompletableFuture<Member> membership = new CompletableFuture<>();
     private final CompletableFuture<Member> listing = new CompletableFuture<>();
     private volatile @Nullable ClusterView fleet;
+    private @Nullable ClusterView prepared;
 
     ShardRouter(
             Platform platform,
@@ -91,14 +95,26 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         return lostSettings;
     }
 
+    CompletableFuture<Member> membership() {
+        return membership.copy();
+    }
+
     CompletableFuture<Member> listing() {
         return listing.copy();
     }
 
     @Override
+    public void prepareFor(Directory stored) {
+        prepared = new ClusterView(stored, null);
+    }
+
+    @Override
     public void onDirectory(Directory directory) {
         ClusterView previous = fleet;
-        ClusterView next = new ClusterView(directory, previous);
+        ClusterView next = prepared != null && prepared.directory().equals(directory)
+                ? prepared
+                : new ClusterView(directory, previous);
+        prepared = null;
         // Before anything can be sent under the new settings.
         guard.revoke(next.settings().getRevocationsList());
         fleet = next;
@@ -111,6 +127,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         }
         lostSettings.onSettings(next.settings());
         port.onDirectory(previous, next);
+        directory.member(node.id()).ifPresent(membership::complete);
     }
 
     @Override
@@ -126,7 +143,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
 
     @Override
     public ShardMachine openShard(Replica replica) {
-        ShardStateMachine shard = new ShardStateMachine(replica, node, settings.queries(), this);
+        ShardStateMachine shard = new ShardStateMachine(replica, node, rounds, settings.queries(), this);
         shards.put(replica.shard(), shard);
         return shard;
     }

@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.EnumMap;
 import java.util.Map;
 import tv.tiercast.controller.format.Formats;
-import tv.tiercast.controller.node.Beat;
+import tv.tiercast.controller.link.CommitRounds;
 import tv.tiercast.controller.site.Haste;
 import tv.tiercast.controller.site.StoredSite;
 import tv.tiercast.controller.wire.ShardEntry;
@@ -15,14 +15,21 @@ import tv.tiercast.controller.wire.SiteWrite;
 /**
  * Which of the sites' writes go in a leader's next entry.
  *
- * <p>Sites take turns, one write at a time. Budget work is proposed at once, and all else once in each {@link Beat}.
+ * <p>Sites take turns, one write at a time. Budget work is proposed at once, and all else no more often than
+ * {@link CommitRounds} begin.
  */
 final class WriteTurns {
     private static final int ENTRY_WRITES = 256;
     private static final int ENTRY_BYTES = 256 << 10;
 
     /** This paces a fleet-wide takeover, so that openings do not stand in the log before requests. */
-    static final int OPENING_BYTES_PER_BEAT = 64 << 10;
+    private static final int OPENING_BYTES = 64 << 10;
+
+    /** Those of all shards fall together, once in this span. */
+    private static final long OPENING_NANOS = CommitRounds.LONGEST_NANOS;
+
+    /** For what comes outside of a round, as through a relay. It is too short to hold up the next round. */
+    private static final long ROUTINE_NANOS = CommitRounds.SHORTEST_NANOS / 2;
 
     /** A site whose haste has changed is passed over when its turn comes. */
     private final Map<Haste, ObjectLinkedOpenHashSet<StoredSite>> lines = new EnumMap<>(Haste.class);
@@ -50,7 +57,7 @@ final class WriteTurns {
     /** When an entry is due for what is not urgent; {@link Long#MAX_VALUE} if none is. */
     long dueAtNanos(boolean evenIfEmpty) {
         return Math.min(
-                waits(Haste.ON_THE_BEAT) || evenIfEmpty ? routineAtNanos : Long.MAX_VALUE,
+                waits(Haste.ROUTINE) || evenIfEmpty ? routineAtNanos : Long.MAX_VALUE,
                 waits(Haste.CUT_OPENING) || waits(Haste.OPENING) ? openingsAtNanos : Long.MAX_VALUE);
     }
 
@@ -61,14 +68,15 @@ final class WriteTurns {
             batch.fill(Haste.AT_ONCE, ENTRY_BYTES);
         } else {
             if (nowNanos >= openingsAtNanos) {
-                batch.fill(Haste.CUT_OPENING, OPENING_BYTES_PER_BEAT);
-                batch.fill(Haste.OPENING, OPENING_BYTES_PER_BEAT);
+                batch.fill(Haste.CUT_OPENING, OPENING_BYTES);
+                batch.fill(Haste.OPENING, OPENING_BYTES);
                 openingsAtNanos = batch.bytes == 0
                         ? openingsAtNanos
-                        : Beat.after(nowNanos, Math.max(1, batch.bytes / OPENING_BYTES_PER_BEAT));
+                        : (Math.floorDiv(nowNanos, OPENING_NANOS) + Math.max(1, batch.bytes / OPENING_BYTES))
+                                * OPENING_NANOS;
             }
-            batch.fill(Haste.ON_THE_BEAT, ENTRY_BYTES);
-            routineAtNanos = waits(Haste.ON_THE_BEAT) ? nowNanos : Beat.after(nowNanos, 1);
+            batch.fill(Haste.ROUTINE, ENTRY_BYTES);
+            routineAtNanos = waits(Haste.ROUTINE) ? nowNanos : nowNanos + ROUTINE_NANOS;
         }
         return batch;
     }

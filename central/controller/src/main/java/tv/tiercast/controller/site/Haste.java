@@ -4,7 +4,7 @@ package tv.tiercast.controller.site;
 public enum Haste {
     /** A claim, a revision, a new budget, or the word that one is saved. */
     AT_ONCE,
-    ON_THE_BEAT,
+    ROUTINE,
     /** An opening that has a cut to fit. */
     CUT_OPENING,
     OPENING

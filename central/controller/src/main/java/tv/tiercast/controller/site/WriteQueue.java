@@ -76,7 +76,7 @@ public final class WriteQueue {
             return Haste.AT_ONCE;
         }
         Haste first = waiting.isEmpty() ? null : waiting.element().haste;
-        return first == Haste.ON_THE_BEAT && urgent > 0 ? Haste.AT_ONCE : first;
+        return first == Haste.ROUTINE && urgent > 0 ? Haste.AT_ONCE : first;
     }
 
     /** The caller must propose it. */
@@ -139,9 +139,7 @@ public final class WriteQueue {
         }
         Haste haste = opens
                 ? hasteOf(steps.get(0))
-                : changesBudget || !log.keeper().isInForce(append.getSavedRevision())
-                        ? Haste.AT_ONCE
-                        : Haste.ON_THE_BEAT;
+                : changesBudget || !log.keeper().isInForce(append.getSavedRevision()) ? Haste.AT_ONCE : Haste.ROUTINE;
         if (!add(SiteWrite.newBuilder().setAppend(append), haste, rows)) {
             openings.refund(opens ? SIXTIETHS : 0);
         } else if (!steps.isEmpty()) {
@@ -158,7 +156,7 @@ public final class WriteQueue {
 
     /** It is dropped if the site has written too much of late. */
     public void addPorts(PortsWrite write) {
-        if (!isOpen(write) && add(SiteWrite.newBuilder().setPorts(write), Haste.ON_THE_BEAT, 0)) {
+        if (!isOpen(write) && add(SiteWrite.newBuilder().setPorts(write), Haste.ROUTINE, 0)) {
             openPorts.add(write);
         }
     }
@@ -172,7 +170,7 @@ public final class WriteQueue {
     void addNews(SiteNews.Builder news) {
         openNews = true;
         waiting.add(new Waiting(
-                SiteWrite.newBuilder().setSite(log.site()).setNews(news).build(), Haste.ON_THE_BEAT));
+                SiteWrite.newBuilder().setSite(log.site()).setNews(news).build(), Haste.ROUTINE));
     }
 
     boolean hasOpenNews() {

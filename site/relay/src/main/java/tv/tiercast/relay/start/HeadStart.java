@@ -1,12 +1,12 @@
 package tv.tiercast.relay.start;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static tv.tiercast.protocol.ts.TsPackets.NO_TIME;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.client.receive.TierCache;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.ts.TsDatagrams;
