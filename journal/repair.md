@@ -29,6 +29,8 @@ repair servers cannot help, since the relay numbers its own datagrams.
 | GStreamer without, which is lowered to 0.5 Mbit/s for some of the time at 1% | 23% | 51% | 47% |
 | GStreamer with NACKs, when each relay drew its own SSRC for repairs | 0 | 0 | **77%** |
 
+In three spells of 6 s right after a takeover, with two other sites' tests on the same cores, GStreamer had 31%, 0 and 0 damaged. The 31% is about one key-frame interval, and was not traced.
+
 ## What went wrong
 
 - The last row. A new sender should have a new SSRC, by RFC 3550. GStreamer pairs a stream with one SSRC of repairs for good, so every relay now uses the stream's, inverted.
