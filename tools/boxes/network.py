@@ -163,5 +163,16 @@ class Site:
             raise SystemExit(f"FAILED: tiercast {command}: {done.stdout}{done.stderr}")
         return done
 
+    def ask_patiently(self, command: str) -> Any:
+        """A call may time out on a busy machine."""
+        calls: list[subprocess.CompletedProcess[str]] = []
+
+        def succeeds() -> bool:
+            calls.append(self.run(command + " --json", check=False))
+            return calls[-1].returncode == 0
+
+        await_that(f"`{command}` is answered", succeeds)
+        return json.loads(calls[-1].stdout)
+
     def ask(self, command: str) -> Any:
         return json.loads(self.run(command + " --json", check=False).stdout)

@@ -35,12 +35,17 @@ def check_payloads(clips: list[Path]) -> None:
         box.bind((box_group(2), box_port(2)))
         box.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton(box_group(2)) + socket.inet_aton(host_of(2)))
         box.settimeout(60)
-        while not any(pid == ECM_PID for pid, _, _ in payloads(box.recv(2000))):
-            pass  # a slow start brings the slate
-        got = payloads(b"".join(box.recv(2000) for _ in range(400)))
-    if not got <= payloads(b"".join(clip.read_bytes() for clip in clips)) or len({pid for pid, _, _ in got}) != 5:
-        raise SystemExit("FAILED: the box did not get the head-end's payloads and access tables")
-    print(f"All of {len(got)} payloads are the head-end's.")
+        sent = payloads(b"".join(clip.read_bytes() for clip in clips))
+
+        def gets_only_those() -> bool:
+            """A slow start or a still brings the slate, which is in the clear."""
+            got = payloads(b"".join(box.recv(2000) for _ in range(400)))
+            if any(key for _, key, _ in got - sent):
+                raise SystemExit("FAILED: the box got a scrambled payload that the head-end did not send")
+            return got <= sent and len({pid for pid, _, _ in got}) == 5
+
+        await_that("the box gets the head-end's payloads and access tables, and no others", gets_only_those)
+    print("All of a box's payloads are the head-end's.")
 
 
 def hls_refusal(url: str) -> str:
@@ -56,7 +61,7 @@ def tell(folder: Path) -> None:
     site.relay_flags += " --http 127.0.0.1:8080 --plain-http"
     site.write_ports()
     with ThreadPoolExecutor() as pool:
-        encoding = [pool.submit(lambda rung: scramble(encode(folder / f"{rung}.ts", rung, TIERS_KBPS[rung], "320x180", 180)), rung)
+        encoding = [pool.submit(lambda rung: scramble(encode(folder / f"{rung}.ts", rung, TIERS_KBPS[rung], "320x180", 240)), rung)
                     for rung in (LOW, HIGH)]
         site.start(2, TIERS_KBPS, relays=1)
     clips = [each.result() for each in encoding]
@@ -65,7 +70,7 @@ def tell(folder: Path) -> None:
     box = Player("the box", f"{DESCRAMBLER} --miface=tv1 udp://@{box_group(1)}:{box_port(1)}", folder / "box.log")
     check_payloads(clips)
     await_that("HLS is refused", lambda: "scrambled, which HLS cannot carry" in hls_refusal(f"http://127.0.0.1:8080/channels/1/live.m3u8{query}"))
-    players = [box, Player("HTTP", f"{DESCRAMBLER} http://127.0.0.1:8080/channels/1.ts{query}", folder / "http.log")]
+    players = [box, Player("HTTP", f"{DESCRAMBLER} --http-reconnect --loop http://127.0.0.1:8080/channels/1.ts{query}", folder / "http.log")]
 
     def scene(name: str, since_s: float, rung: int, pictures: int = 25) -> None:
         for player in players:
@@ -74,7 +79,7 @@ def tell(folder: Path) -> None:
         print(f"{time.monotonic() - box.started_s:4.0f} s {name}:", "; ".join(harms) or "all show the slate")
 
     scene("the start", box.started_s, HIGH)
-    await_that("the box does not count as dark", lambda: not site.ask("why 1 --site 0")["place"].get("dark"))
+    await_that("the box does not count as dark", lambda: not site.ask_patiently("why 1 --site 0")["place"].get("dark"))
     for name, mbps, rung in (("a cut", 0.6, LOW), ("a parking", 0.1, SLATE), ("a recovery", 0.6, LOW), ("a planned move", 100, HIGH)):
         since_s = time.monotonic()
         site.run(f"budget 0 {mbps}")

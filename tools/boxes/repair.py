@@ -75,7 +75,7 @@ def tell(folder: Path, kbps: int, size: str, seconds: float) -> None:
         f"{line},line{line},{',' if line == CLIENT else 'tv,50'}\n" for line in (*NAMES, STRANGER)))
     lines = {line: LossyLine(line, 0.02) for line in NAMES}
     with ThreadPoolExecutor() as pool:
-        encoding = [pool.submit(encode, folder / f"{rung}.ts", rung, tiers[rung], ("320x180", size)[rung], int(120 + 3 * seconds)) for rung in (0, 1)]
+        encoding = [pool.submit(encode, folder / f"{rung}.ts", rung, tiers[rung], ("320x180", size)[rung], int(222 + 3 * seconds)) for rung in (0, 1)]
         site.start(len(NAMES), tiers, relays=1, scheme="rtp://")
     clips = [each.result() for each in encoding]
     place = {checksum: number for clip in clips for number, checksum in enumerate(clean_checksums(clip))}
