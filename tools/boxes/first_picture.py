@@ -47,13 +47,14 @@ class SlowPath:
                 threading.Thread(target=self.deliver, args=[sink, under_way], daemon=True).start()
 
     def take(self, source: socket.socket, under_way: "SimpleQueue[tuple[float, bytes]]", returns: bool) -> None:
-        data = b" "
+        data, passed = b" ", 0
         while data:
             try:
                 data = source.recv(1 << 16)
             except OSError:
                 data = b""
-            self.returned_bytes += len(data) * returns if len(data) > 1000 else 0  # smaller ones answer greetings
+            passed += len(data)
+            self.returned_bytes += len(data) * (returns and passed > 16_000 and len(data) > 1000)  # not handshakes or greetings
             under_way.put((time.monotonic() + ONE_WAY_S, data))
 
     @staticmethod
@@ -90,10 +91,10 @@ class Change(NamedTuple):
     stream: bytes
 
 
-def change(site: Site, channel: int, watch_s: float = 0) -> Change:
+def change(site: Site, channel: int, pictures: int = 0) -> Change:
     with join(site.plain, tier_group(channel, 0), 5004) as witness:
         sent = next(stamp for _ in iter(int, 1) for key, stamp in picture_starts(witness.recv(2000)) if key)
-    time.sleep(2 * random.random())
+    time.sleep(0.3 if pictures else 2 * random.random())
     began_s, stream = time.monotonic(), b""
     starts: list[tuple[bool, bytes]] = []
     with join(1, box_group(channel), box_port(channel)) as box:
@@ -102,8 +103,9 @@ def change(site: Site, channel: int, watch_s: float = 0) -> Change:
             starts += picture_starts(datagram)
         seconds = time.monotonic() - began_s
         rest = []
-        while time.monotonic() < began_s + watch_s:
+        while len(starts) < pictures:
             rest.append(box.recv(2000))
+            starts += picture_starts(rest[-1])
     return Change(seconds, starts[0] == (True, sent), stream + b"".join(rest))
 
 
@@ -113,7 +115,7 @@ def tell(folder: Path, kbps: int, size: str, rounds: int) -> None:
     paths = [SlowPath(port) for port in SERVER_PORTS]
     site.relay_flags += "".join(f" --key-frames-from 127.0.0.1:{path.port}" for path in paths)
     with ThreadPoolExecutor() as pool:
-        encoding = pool.submit(encode, folder / "0.ts", 0, kbps, size, 180 + 10 * rounds)
+        encoding = pool.submit(encode, folder / "0.ts", 0, kbps, size, 240 + 10 * rounds)
         site.start(CHANNELS, [kbps], relays=1)
         for port in SERVER_PORTS:
             site.spawn(f"server-{port}", f"relay --keys keys/relay --uplink tv{site.plain} --serve-key-frames 127.0.0.1:{port}")
@@ -123,12 +125,12 @@ def tell(folder: Path, kbps: int, size: str, rounds: int) -> None:
     channels = cycle(range(1, CHANNELS + 1))
 
     def carries_nothing() -> bool:
-        return bool(site.ask("site 0")["summary"]["committed_kbps"] == 0)
+        return bool(site.ask_patiently("site 0")["summary"]["committed_kbps"] == 0)
 
     def starts_early_and_whole(channel: int) -> bool:
-        """Four seconds reach past where the fetch has met the multicast."""
+        """A hundred pictures reach past where the fetch has met the multicast."""
         await_that("the site carries nothing", carries_nothing)
-        seen = change(site, channel, 4)
+        seen = change(site, channel, 100)
         decoded = subprocess.run("ffmpeg -v quiet -i - -an -fps_mode passthrough -f framecrc -".split(), input=seen.stream, capture_output=True)
         shown = [place.get(each, -1) for each in checksums(decoded.stdout.decode())[:-4]]
         return seen.early and len(shown) > 60 and shown == list(range(shown[0], shown[0] + len(shown)))
