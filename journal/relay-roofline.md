@@ -81,4 +81,6 @@ So that load is the limit: ticks are 35 ms apart in the mean, and some clock rea
 
 **What stands in the way.** In a profile of the first row, the kernel had 48%, nearly all of it for each send and not each byte. A connected socket keeps no route to a group, so
 every send looks up its device, membership and neighbour (13%). Copying frames from memory had 11%, and the rest of the pacer 16%. A packet ring for sending would skip the look-ups.
-One thread still reads the uplink, at about 0.25 cores for each Gbit/s, and the standby does the same. Neither rtp2httpd nor udpxy was timed: Debian has neither, and they serve HTTP, not multicast.
+One thread still reads the uplink, at about 0.25 cores for each Gbit/s, and the standby does the same.
+
+udpxy 1.0.25, with its defaults, took 1.3 to 1.4 cores to send 200 readers 1.2 Gbit/s, in one run. That is HTTP and not multicast, so its peer here is the relay's 0.3 to 0.4 cores for 100 phones. rtp2httpd was not timed.
