@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import tv.tiercast.forwarder.plane.Uplink;
 import tv.tiercast.protocol.BoxAddress;
+import tv.tiercast.relay.play.Senders;
 import tv.tiercast.relay.play.StreamSink;
 
 /** The ports of a site's switch, as the relay uses them. */
@@ -14,6 +15,8 @@ public interface LinePorts {
     void listen(BiConsumer<String, List<IgmpRecord>> listener);
 
     void tapUplink(Uplink.Tap tap);
+
+    Senders senders();
 
     /** Whether the lines' RTCP is answered. Only the relay that serves does that. */
     void setRepairing(boolean on);
