@@ -77,4 +77,4 @@ With one controller 400 ms from the sites and the others 10, joins at its shards
 - Questions are 10,000 a second at each of three controllers, and the lease of 500 ms fixes that. A standby could borrow its owner's lease through the forwarder, which would halve it. We did not try.
 - Nothing but an answer shows a lane that a frozen machine's clocks have stood still, so that is noticed up to 200 ms and a round trip after it wakes. The forwarder's clock shows it too.
 - At full size, requests stayed slow for 5 to 7 s after a pause of 1 s, and 83 sites changed agents. In one case the paused controller had led every shard, and a cold one took them all. It did not show at 1,000 sites.
-- A controller with a slow path keeps its shards, and no alarm names it. Its sites only go round it.
+- A controller with a slow path keeps its shards. Its sites only go round it.
