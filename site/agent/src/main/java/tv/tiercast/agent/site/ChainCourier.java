@@ -97,7 +97,7 @@ public final class ChainCourier {
         FromSite message = unbuilt.setRelay(way.relay() || repeat).build();
         boolean small = ControllerLink.fitsADatagram(message);
         ControllerLink detour = detourFor(repeat, message.getNowMs());
-        if (small && detour != null) {
+        if (small && carriage == Carriage.POSTED && detour != null) {
             detour.post(message);
         } else if (small && (carriage == Carriage.POSTED || !way.link().hasRoom())) {
             way.link().post(message);

@@ -57,6 +57,14 @@ class BlockedDatagramsTest {
     }
 
     @Test
+    void appendsThatAreTooLargeForThePathSoonTakeTheLink() {
+        JsonNode summary = play(ZAPPING, world -> world.network()
+                .tapDatagrams((from, to, bytes) -> isController(to) && bytes.length > 150 ? null : bytes));
+
+        assertThat(summary.requiredAt("/tune_ms/p99").asDouble()).isLessThan(500);
+    }
+
+    @Test
     void aSoundPathRaisesNoAlarm() {
         play(ZAPPING, world -> {});
 
