@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -50,6 +52,9 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     private static final long VIEWERS_TAKEN_OVER_PER_S = 5_000;
 
+    /** A site plans only if it has just heard the controllers, so a lane that is behind must look at its sockets between sites. */
+    private static final long WOKEN_SLICE_NANOS = 10_000_000;
+
     private final Platform platform;
     private final Loop loop;
     private final SiteClock clock;
@@ -63,7 +68,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
     private final CutsFirst cuts;
     private final CutRounds rounds;
     private final Consumer<Topology> topologies;
-    private List<GuardedSite> woken = new ArrayList<>();
+    private final Queue<GuardedSite> woken = new ArrayDeque<>();
 
     AgentLane(
             Platform platform,
@@ -273,10 +278,15 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     private void advanceWoken() {
         // A site that wakes itself again waits for the next turn.
-        List<GuardedSite> due = woken;
-        woken = new ArrayList<>();
-        due.forEach(this::advance);
+        long endNanos = loop.nowNanos() + WOKEN_SLICE_NANOS;
+        for (int due = woken.size(); due > 0 && (loop.nowNanos() - endNanos < 0 || cuts.holdsLane()); due--) {
+            advance(woken.element());
+            woken.remove();
+        }
         flush(clock.nowMs());
+        if (!woken.isEmpty()) {
+            loop.execute(this::advanceWoken);
+        }
     }
 
     private void tick(ViewerLane viewers, PlanningTurns turns, SiteSweep sweep) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import tv.tiercast.controller.format.Formats;
+import tv.tiercast.controller.link.CommitRounds;
 import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counters;
@@ -54,7 +55,7 @@ final class LoneShard implements ShardStateMachine.Watcher {
         NodeContext node = new NodeContext(
                 0, () -> fleet, (to, number, message) -> {}, clock, () -> 0, counters, Chronicler.NONE, Runnable::run);
         QueryHandler echo = (view, query) -> query;
-        shard = new ShardStateMachine(replica, node, echo, this);
+        shard = new ShardStateMachine(replica, node, new CommitRounds(), echo, this);
     }
 
     static FromSite.Builder fromSite(int site) {
