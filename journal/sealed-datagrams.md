@@ -14,6 +14,7 @@ A model reviewer's prototypes on loopback had already chosen UDP: a leader's p99
 | A shard seals and sends its own receipts, one `sendto` each | It wakes no thread, and spreads over the shards. | Handing them to the port's thread for `sendmmsg`. We did not measure it. In our profile nearly all of a send was UDP's and IP's work, and not the system call's. |
 | Always send the datagram, and in doubt copy it onto the link | No mode to switch, and no probe of its own. | Falling back to the link alone, which at 70% loss would leave the one way that works. |
 | Only the controller's word that it has seen our counter ends a doubt | A model tester blocked UDP upwards alone. The answers to the link's copies came by datagram too and ended each doubt, so requests took 405 ms at the median, against 16 with both ways blocked. | Taking any datagram for proof, as we first did. |
+| It also says which of the last 32 it has seen | On a path that dropped datagrams over 150 bytes, questions passed, and the tester's requests took 1,054 ms at the median. | Relying on every third repeat's taking the link, which gave a simulated p99 of 536 ms. |
 | An unproved address gets only its cookie | The cookie's datagram is the smallest there is. | Counting credit, as QUIC does. It saves one round trip after a NAT has changed its mind. |
 | The simulation's seal hides nothing | Its links do not either, so the taps that watch the chain and plant bugs see datagrams unchanged. | Real AES in every seed. `SealedChannelTest` has the real one. |
 
@@ -42,6 +43,7 @@ These are seconds from the news until a site had fitted, with 70% of the packets
 | Old keys serve until the new have come, and lossy agents get repeats unasked | 1.25 to 2.19, twelve sites | 0.02 to 0.30 |
 | The same, without the monitors' cuts in the same second | 0.16 to 0.74, 24 sites | |
 | The same with no loss | 0.08 to 0.63 | |
+| As it landed, with the monitors' cuts 3 s later; two runs of six and six | 0.08 to 0.27 | 0.01 to 0.21 |
 
 We had first ended the keys as soon as a new link opened. Under such loss a handshake sometimes gets through and the frame with the keys does not, which by our reading was the monitor's 1.0 s.
 The repeats were first keyed to unanswered posts. On starved controllers every agent had those, and the profile showed the repeats at work where nothing was lost. They now go by gaps in the counters, which a slow controller does not leave.
@@ -61,9 +63,13 @@ The same gaps raise `control_loss`. It rose at all 24 sites. Nothing can see a m
 | After | 5.7 / 5.4 | 9.5 / 8.1 | 20 / 419 | 60 / 393 |
 | Before, 5% lost | 30 / 28 | 35 / 33 | 7.7 / 234 | 65 / 406 |
 | After, 5% lost | 6.6 / 6.6 | 12 / 14 | 4.6 / 542 | 11 / 225 |
+| 60 sites on three shared cores. Before, 5% lost | 6.0 / 5.6 | 7.4 / 6.9 | 6.0 / 232 | 6.8 / 204 |
+| After, 5% lost | 1.3 / 1.5 | 2.6 / 4.0 | 1.9 / 63 | 2.0 / 27 |
+
+With loss on starved controllers the calm p99 is worse than before. We guessed that a repeat waited for the leader's slowest commits, and tried leaving those out on a path with gaps. At 60 sites that gave 54 and 30 ms against 63 and 27, so we did not keep it, and we did not try it at 300.
+An early build with 300 sites on three shared cores stored in 2 s at the median, where the old one took 0.2 s. Its wait for a receipt had no cap yet, and we did not repeat that run.
 
 ## What is left
 
-- A path that drops only the larger datagrams raises no alarm, and each append then waits for its third repeat. With a limit of 150 bytes, the tester saw 214 ms at the median.
 - A site whose declarations outgrow a datagram gets its revisions by the link alone.
 - Jitter in the agents' redialling of their forwarder made `LostFallbackTest` fail, so only links to controllers have it. That shows a race which was there before: a restarted owner does not wait for a standby that has yet to dial a restarted forwarder.

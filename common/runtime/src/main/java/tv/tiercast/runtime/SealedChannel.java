@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * packets of TCP, and waits behind no lost one. Each direction has its own key, and counts its nonces.
  *
  * <pre>
- * kind (1) | channel's id (8) | counter (8) | sealed: cookie (8), newest counter that was opened (8), frame | tag (16)
+ * kind (1) | channel's id (8) | counter (8) | sealed: cookie (8), newest counter opened (8), which of the last 32 (4), frame | tag (16)
  * </pre>
  *
  * Any thread may seal, and one may open.
@@ -24,7 +24,8 @@ public final class SealedChannel {
     private static final int COUNTER_AT = ID_AT + Long.BYTES;
     private static final int COOKIE_AT = COUNTER_AT + Long.BYTES;
     private static final int SEEN_AT = COOKIE_AT + Long.BYTES;
-    public static final int FRAME_AT = SEEN_AT + Long.BYTES;
+    private static final int SEEN_BITS_AT = SEEN_AT + Long.BYTES;
+    public static final int FRAME_AT = SEEN_BITS_AT + Integer.BYTES;
     private static final int EMPTY_BYTES = FRAME_AT + Sealer.TAG_BYTES;
     public static final int MAX_FRAME_BYTES = MAX_BYTES - EMPTY_BYTES;
 
@@ -32,17 +33,19 @@ public final class SealedChannel {
      * What a datagram held.
      *
      * @param seen the newest of our counters that its sender had opened
+     * @param seenBits whether it had opened that, in the lowest bit, and each of those before it
      * @param skipped how many were sent between the newest so far and this one; negative if this has been overtaken
      */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Opened(long cookie, long seen, byte[] frame, long skipped) {}
+    public record Opened(long cookie, long seen, int seenBits, byte[] frame, long skipped) {}
 
     private final long id;
     private final Sealer outward;
     private final Sealer inward;
     private final ReplayWindow window = new ReplayWindow();
     private long sent;
-    private volatile long seen;
+    private long seen;
+    private int seenBits;
 
     public SealedChannel(long id, Sealer outward, Sealer inward) {
         this.id = id;
@@ -75,7 +78,7 @@ public final class SealedChannel {
                 .putLong(id)
                 .putLong(++sent)
                 .putLong(cookie)
-                .putLong(seen)
+                .putLong(seen).putInt(seenBits)
                 .put(frame);
         outward.seal(sent, data, COOKIE_AT, FRAME_AT + frame.length);
         return data;
@@ -92,7 +95,15 @@ public final class SealedChannel {
             return null;
         }
         byte[] frame = Arrays.copyOfRange(data, FRAME_AT, length - Sealer.TAG_BYTES);
-        seen = Math.max(seen, counter);
-        return new Opened(fields.getLong(COOKIE_AT), fields.getLong(SEEN_AT), frame, window.take(counter));
+        noteSeen(counter);
+        return new Opened(fields.getLong(COOKIE_AT), fields.getLong(SEEN_AT), fields.getInt(SEEN_BITS_AT), frame, window.take(counter));
+    }
+
+    private synchronized void noteSeen(long counter) {
+        if (counter > seen) {
+            seenBits = counter - seen < Integer.SIZE ? seenBits << (counter - seen) : 0;
+            seen = counter;
+        }
+        seenBits |= seen - counter < Integer.SIZE ? 1 << (seen - counter) : 0;
     }
 }

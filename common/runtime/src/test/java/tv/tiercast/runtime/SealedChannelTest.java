@@ -65,7 +65,9 @@ class SealedChannelTest {
         assertThat(open(far, near.seal(0, FRAME)).skipped()).isEqualTo(2);
         assertThat(open(far, first).skipped()).isNegative();
         assertThat(open(far, near.seal(0, FRAME)).skipped()).isZero();
-        assertThat(open(near, far.seal(0, FRAME)).seen()).isEqualTo(4);
+        SealedChannel.Opened answer = open(near, far.seal(0, FRAME));
+        assertThat(answer.seen()).isEqualTo(4);
+        assertThat(answer.seenBits()).isEqualTo(0b1011);
     }
 
     @Test

@@ -27,7 +27,7 @@ final class Appender {
     private static final long LATE_MS = 500;
 
     /** An append of this size fits a datagram, with its sender's header. */
-    static final int POSTED_BYTES = 1_060;
+    static final int POSTED_BYTES = 1_050;
 
     /** Every so many repeats take the link, in case the path drops only the larger datagrams. */
     private static final int LINKED_REPEATS_ONE_IN = 3;

@@ -94,6 +94,9 @@ final class RealDatagramPort implements DatagramPort {
         this.shared = new SharedSocket(channel, loop);
         this.address = new Address(local.getAddress().getHostAddress(), local.getPort());
         this.companions = null;
+        if (wildcard.mostPerRead > mostPerRead) {
+            readDeeply();
+        }
         channel.bind(local).addListener(ChannelFutureListener.CLOSE_ON_FAILURE).addListener(bind -> {
             if (bind.isSuccess()) {
                 wildcard.sorting.accept(this);
@@ -191,11 +194,13 @@ final class RealDatagramPort implements DatagramPort {
             arrival.bytes.get(data, 0, length);
             handle(socket, arrival.from, arrival.recipient, length);
         });
-        socket.mostPerRead = BATCH * BATCHES_PER_READ_AHEAD;
-        socket.channel
-                .config()
-                .<FixedRecvByteBufAllocator>getRecvByteBufAllocator()
-                .maxMessagesPerRead(socket.mostPerRead);
+        socket.readDeeply();
+    }
+
+    /** Each read then takes about all that the socket can hold. */
+    private void readDeeply() {
+        mostPerRead = BATCH * BATCHES_PER_READ_AHEAD;
+        channel.config().<FixedRecvByteBufAllocator>getRecvByteBufAllocator().maxMessagesPerRead(mostPerRead);
     }
 
     private void shareWithBacklog() {
@@ -293,8 +298,10 @@ final class RealDatagramPort implements DatagramPort {
         channel.flush();
     }
 
-    void markAsControl() {
+    /** A busy loop reads every link in each turn, so a few batches in a turn would leave its datagrams ever further behind. */
+    void serveChannels() {
         channel.config().setOption(ChannelOption.IP_TOS, Transport.CONTROL_TOS);
+        readDeeply();
     }
 
     @Override

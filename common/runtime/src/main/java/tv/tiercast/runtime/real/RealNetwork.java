@@ -177,7 +177,7 @@ final class RealNetwork implements Network {
     @Override
     public DatagramPort bindForChannels(Address address, Loop loop, DatagramHandler handler) {
         RealDatagramPort port = new RealDatagramPort(address, SealedChannel.MAX_BYTES, (RealLoop) loop, handler);
-        port.markAsControl();
+        port.serveChannels();
         return port.startReading();
     }
 

@@ -157,12 +157,9 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             keysDueMs = nowMs + ASK_FOR_KEYS_EVERY_MS;
             frame.setWantsDatagramKeys(true);
         }
-        boolean inDoubt = path.isInDoubt();
-        byte[] bytes = frame.setNowMs(nowMs)
-                .setHearsNoDatagrams(inDoubt)
-                .setLosesDatagrams(path.isLossy())
-                .build()
-                .toByteArray();
+        AgentFrame plain = frame.setNowMs(nowMs).setLosesDatagrams(path.isLossy()).build();
+        boolean inDoubt = path.isInDoubt(plain.getSerializedSize());
+        byte[] bytes = (inDoubt ? frame.setHearsNoDatagrams(true).build() : plain).toByteArray();
         if (!onLink) {
             path.send(bytes);
         }

@@ -18,9 +18,13 @@ final class DatagramDoubt {
     /** The link has spoken after so many datagrams in a row that were in doubt. */
     private static final int MISSED_IF_LASTING = 16;
 
-    private static final int REMEMBERED = 32;
+    /** A path is taken to drop the larger datagrams once it has lost so many, and passed only smaller ones since. */
+    private static final int LOST_IF_TOO_LARGE = 3;
+
+    private static final int REMEMBERED = Integer.SIZE;
 
     private final long[] sentMs = new long[REMEMBERED];
+    private final int[] sentBytes = new int[REMEMBERED];
     private long sent;
     private long seen;
 
@@ -32,23 +36,31 @@ final class DatagramDoubt {
     private int missed;
     private long firstMissedMs;
 
-    void onSent(long counter, long nowMs) {
+    // Of those that were lost since one as large as the smallest of them has passed.
+    private int lost;
+    private int leastLostBytes = Integer.MAX_VALUE;
+
+    void onSent(long counter, int bytes, long nowMs) {
         unseenSinceMs = seen == sent ? nowMs : unseenSinceMs;
         sent = counter;
         sentMs[(int) (counter % REMEMBERED)] = nowMs;
+        sentBytes[(int) (counter % REMEMBERED)] = bytes;
         sentSinceLinkSpoke = true;
     }
 
-    void onSeen(long counter, long nowMs) {
+    void onSeen(long counter, int bits, long nowMs) {
         if (counter <= seen || counter > sent) {
             return;
         }
         // A wait that the link has beaten is the path's, and not the controller's.
         long waitMs = missed > 0 ? 0 : Math.min(LONGEST_USUAL_WAIT_MS, nowMs - unseenSinceMs);
         longestWaitMs = Math.max(longestWaitMs * 3 / 4, waitMs);
+        for (long each = Math.max(seen, sent - REMEMBERED) + 1; each <= counter; each++) {
+            onFate(sentBytes[(int) (each % REMEMBERED)], (bits >>> (counter - each) & 1) != 0);
+        }
         seen = counter;
         unseenSinceMs = sentMs[(int) ((Math.max(seen, sent - REMEMBERED) + 1) % REMEMBERED)];
-        missed = stands(nowMs) ? missed : 0;
+        missed = isOverdue(nowMs) ? missed : 0;
     }
 
     void onLinkSpoke(long nowMs) {
@@ -60,12 +72,23 @@ final class DatagramDoubt {
         sentSinceLinkSpoke = false;
     }
 
-    boolean stands(long nowMs) {
-        return seen == 0 || isOverdue(nowMs);
+    boolean standsFor(int bytes, long nowMs) {
+        return seen == 0 || isOverdue(nowMs) || (lost >= LOST_IF_TOO_LARGE && bytes >= leastLostBytes);
     }
 
     boolean hasLasted(long nowMs) {
-        return missed == MISSED_IF_LASTING && nowMs - firstMissedMs > SiteProtocol.CUT_OFF_MS;
+        return lost == MISSED_IF_LASTING
+                || (missed == MISSED_IF_LASTING && nowMs - firstMissedMs > SiteProtocol.CUT_OFF_MS);
+    }
+
+    private void onFate(int bytes, boolean passed) {
+        if (!passed) {
+            lost = Math.min(MISSED_IF_LASTING, lost + 1);
+            leastLostBytes = Math.min(leastLostBytes, bytes);
+        } else if (bytes >= leastLostBytes) {
+            lost = 0;
+            leastLostBytes = Integer.MAX_VALUE;
+        }
     }
 
     private boolean isOverdue(long nowMs) {

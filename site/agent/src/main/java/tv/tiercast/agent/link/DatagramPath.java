@@ -76,9 +76,9 @@ final class DatagramPath {
         return keys != null;
     }
 
-    /** Whether what is posted should take the link too. */
-    boolean isInDoubt() {
-        return ofFormerLink || doubt.stands(clock.nowMs());
+    /** Whether a frame of this size should take the link too. */
+    boolean isInDoubt(int bytes) {
+        return ofFormerLink || doubt.standsFor(bytes, clock.nowMs());
     }
 
     /** See {@link ControlLoss#isUnderWay}. */
@@ -99,7 +99,7 @@ final class DatagramPath {
     void send(byte[] frame) {
         if (hasKeys() && keys != null) {
             port.sendAtOnce(keys.to, keys.channel.seal(cookie, frame));
-            doubt.onSent(keys.channel.sent(), clock.nowMs());
+            doubt.onSent(keys.channel.sent(), frame.length, clock.nowMs());
         }
     }
 
@@ -114,7 +114,7 @@ final class DatagramPath {
             onCookie(opened.cookie());
             return null;
         }
-        doubt.onSeen(opened.seen(), clock.nowMs());
+        doubt.onSeen(opened.seen(), opened.seenBits(), clock.nowMs());
         return opened.frame().length == 0 ? null : opened.frame();
     }
 

@@ -57,11 +57,11 @@ class BlockedDatagramsTest {
     }
 
     @Test
-    void appendsThatAreTooLargeForThePathSoonTakeTheLink() {
+    void appendsThatAreTooLargeForThePathTakeTheLinkWithAnAlarm() {
         JsonNode summary = play(ZAPPING, world -> world.network()
                 .tapDatagrams((from, to, bytes) -> isController(to) && bytes.length > 150 ? null : bytes));
 
-        assertThat(summary.requiredAt("/tune_ms/p99").asDouble()).isLessThan(500);
+        assertServedByTheLink(summary);
     }
 
     @Test

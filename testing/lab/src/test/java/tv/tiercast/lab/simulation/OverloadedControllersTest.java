@@ -62,6 +62,17 @@ class OverloadedControllersTest {
     }
 
     @Test
+    void soDoTheyIfRequestsThenWaitForSeconds() {
+        SimulatedRun run = SimulatedRun.of(1, CUT_AND_RUSH + """
+                  - {at_s: 1, do: degrade, node: all-controllers, cpu_share: 0.1, fsync_ms: 300, for_s: 18}
+                  - {at_s: 1.1, do: pause, node: all-controllers, for_s: 0.4, every_s: 0.44, times: 40}
+                """);
+
+        assertThat(run.figure("/tune_ms/max")).as("they were overloaded").isGreaterThan(2_000);
+        assertNoFailover(run);
+    }
+
+    @Test
     void controllersWithATwentiethOfACoreAnswerARushInTime() {
         SimulatedRun run = SimulatedRun.of(1, CUT_AND_RUSH + """
                   - {at_s: 1, do: degrade, node: all-controllers, cpu_share: 0.05, for_s: 18}
@@ -90,6 +101,17 @@ class OverloadedControllersTest {
                 """);
 
         assertThat(run.figure("/tune_ms/max")).isGreaterThan(5_000);
+        assertThat(run.findingsWithoutAllowances()).isEmpty();
+    }
+
+    @Test
+    void norDoRequestsThatWaitOverTenSeconds() {
+        SimulatedRun run = SimulatedRun.of(2, LONG_SHORTAGE.replace("duration_s: 36", "duration_s: 45") + """
+                  - {at_s: 11, do: degrade, node: all-controllers, cpu_share: 0.05, fsync_ms: 1200, for_s: 24}
+                  - {at_s: 14, do: pause, node: leader-of-site-0, for_s: 2, every_s: 3, times: 6}
+                """);
+
+        assertThat(run.figure("/tune_ms/max")).isGreaterThan(10_000);
         assertThat(run.findingsWithoutAllowances()).isEmpty();
     }
 
