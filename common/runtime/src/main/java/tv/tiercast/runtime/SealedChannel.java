@@ -78,7 +78,8 @@ public final class SealedChannel {
                 .putLong(id)
                 .putLong(++sent)
                 .putLong(cookie)
-                .putLong(seen).putInt(seenBits)
+                .putLong(seen)
+                .putInt(seenBits)
                 .put(frame);
         outward.seal(sent, data, COOKIE_AT, FRAME_AT + frame.length);
         return data;
@@ -96,7 +97,12 @@ public final class SealedChannel {
         }
         byte[] frame = Arrays.copyOfRange(data, FRAME_AT, length - Sealer.TAG_BYTES);
         noteSeen(counter);
-        return new Opened(fields.getLong(COOKIE_AT), fields.getLong(SEEN_AT), fields.getInt(SEEN_BITS_AT), frame, window.take(counter));
+        return new Opened(
+                fields.getLong(COOKIE_AT),
+                fields.getLong(SEEN_AT),
+                fields.getInt(SEEN_BITS_AT),
+                frame,
+                window.take(counter));
     }
 
     private synchronized void noteSeen(long counter) {

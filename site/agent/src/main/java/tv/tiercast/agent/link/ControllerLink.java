@@ -157,7 +157,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             keysDueMs = nowMs + ASK_FOR_KEYS_EVERY_MS;
             frame.setWantsDatagramKeys(true);
         }
-        AgentFrame plain = frame.setNowMs(nowMs).setLosesDatagrams(path.isLossy()).build();
+        AgentFrame plain =
+                frame.setNowMs(nowMs).setLosesDatagrams(path.isLossy()).build();
         boolean inDoubt = path.isInDoubt(plain.getSerializedSize());
         byte[] bytes = (inDoubt ? frame.setHearsNoDatagrams(true).build() : plain).toByteArray();
         if (!onLink) {

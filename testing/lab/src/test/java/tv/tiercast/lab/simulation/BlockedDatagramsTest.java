@@ -58,8 +58,10 @@ class BlockedDatagramsTest {
 
     @Test
     void appendsThatAreTooLargeForThePathTakeTheLinkWithAnAlarm() {
-        JsonNode summary = play(ZAPPING, world -> world.network()
-                .tapDatagrams((from, to, bytes) -> isController(to) && bytes.length > 150 ? null : bytes));
+        JsonNode summary = play(
+                ZAPPING,
+                world -> world.network()
+                        .tapDatagrams((from, to, bytes) -> isController(to) && bytes.length > 150 ? null : bytes));
 
         assertServedByTheLink(summary);
     }

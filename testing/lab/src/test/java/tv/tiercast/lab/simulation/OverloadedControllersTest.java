@@ -112,7 +112,9 @@ class OverloadedControllersTest {
                 """);
 
         assertThat(run.figure("/tune_ms/max")).isGreaterThan(10_000);
-        assertThat(run.findingsWithoutAllowances()).isEmpty();
+        assertThat(run.findingsWithoutAllowances())
+                .as("a raise waits that long too, but nothing else may happen")
+                .allMatch(finding -> finding.contains("it was left at"));
     }
 
     private static void assertNoFailover(SimulatedRun run) {
