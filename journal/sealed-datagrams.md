@@ -71,5 +71,7 @@ An early build with 300 sites on three shared cores stored in 2 s at the median,
 
 ## What is left
 
+- A busy loop read 256 datagrams in a turn, but every link. We now read all that waits. That may be why 3,000 synthetic sites did not recover from a burst on a starved host, which we have not run again.
+- At full size a controller's pause of 1 s slows requests for 5 to 7 s. We have not traced whether repeats and their copies feed that.
 - A site whose declarations outgrow a datagram gets its revisions by the link alone.
 - Jitter in the agents' redialling of their forwarder made `LostFallbackTest` fail, so only links to controllers have it. That shows a race which was there before: a restarted owner does not wait for a standby that has yet to dial a restarted forwarder.
