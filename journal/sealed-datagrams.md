@@ -44,6 +44,7 @@ These are seconds from the news until a site had fitted, with 70% of the packets
 | The same, without the monitors' cuts in the same second | 0.16 to 0.74, 24 sites | |
 | The same with no loss | 0.08 to 0.63 | |
 | As it landed, with the monitors' cuts 3 s later; two runs of six and six | 0.08 to 0.27 | 0.01 to 0.21 |
+| The same, with both in one second | 0.44 to 0.93 | 0.01 to 0.17 |
 
 We had first ended the keys as soon as a new link opened. Under such loss a handshake sometimes gets through and the frame with the keys does not, which by our reading was the monitor's 1.0 s.
 The repeats were first keyed to unanswered posts. On starved controllers every agent had those, and the profile showed the repeats at work where nothing was lost. They now go by gaps in the counters, which a slow controller does not leave.
