@@ -85,6 +85,7 @@ class Site:
         self.relay_flags = "--channels channels.csv"
         self.agent_flags = ""
         self.ports_flag = "--ports ports.csv"  # without it, that file is uploaded
+        self.wrappers: dict[str, list[str]] = {}  # by node: a command that runs it
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         for setting, value in {"ipv4/conf/all/accept_local": 1, "ipv4/conf/all/rp_filter": 0,
                                "ipv4/conf/default/rp_filter": 0, "ipv6/conf/default/disable_ipv6": 1,
@@ -99,8 +100,9 @@ class Site:
                          f"addr add {host_of(line)} dev tv{line}", f"link set tv{line} up"]
         ip(commands + [f"link set {port} type bridge_slave mcast_flood off fastleave on" for port in ("down0", f"line{self.plain}")])
 
-    def write_ports(self, priority: Callable[[int], str] = lambda line: "standard", mbps: float = 50) -> None:
-        rows = [f"{line},line{line},tv,{priority(line)},{mbps}\n" for line in range(1, self.lines + 1)]
+    def write_ports(self, priority: Callable[[int], str] = lambda line: "standard", mbps: float = 50, screens: int = 1) -> None:
+        rows = [f"{line + screen * self.lines},line{line},tv,{priority(line)},{mbps}\n"
+                for screen in range(screens) for line in range(1, self.lines + 1)]
         (self.folder / "ports.csv").write_text("viewer,port,igmp_device,priority,line_mbps\n" + "".join(rows))
 
     def start(self, channels: int, tiers_kbps: Sequence[int], relays: int = 2, scheme: str = "udp://") -> None:
@@ -138,9 +140,15 @@ class Site:
         self.spawn(name, f"relay --keys keys/relay --bridge br0 --uplink up0 {self.relay_flags}")
         await_that(f"{name} is ready", lambda: "relay ready" in self.log_of(name))
 
+    def start_standby(self) -> None:
+        """For a story that begins with one relay, since a standby would take over whenever a busy machine starves the first."""
+        self.start_relay("relay-1")
+        time.sleep(3)  # until it has cached the tiers
+
     def spawn(self, name: str, command: str) -> None:
         with (self.folder / f"{name}.log").open("wb") as log:
-            self.nodes[name] = subprocess.Popen([LAUNCHER, *command.split()], cwd=self.folder, stdout=log, stderr=log)
+            self.nodes[name] = subprocess.Popen([*self.wrappers.get(name, []), LAUNCHER, *command.split()],
+                                                cwd=self.folder, stdout=log, stderr=log)
 
     def log_of(self, name: str) -> str:
         return (self.folder / f"{name}.log").read_text()
@@ -154,6 +162,17 @@ class Site:
         if check and done.returncode != 0:
             raise SystemExit(f"FAILED: tiercast {command}: {done.stdout}{done.stderr}")
         return done
+
+    def ask_patiently(self, command: str) -> Any:
+        """A call may time out on a busy machine."""
+        calls: list[subprocess.CompletedProcess[str]] = []
+
+        def succeeds() -> bool:
+            calls.append(self.run(command + " --json", check=False))
+            return calls[-1].returncode == 0
+
+        await_that(f"`{command}` is answered", succeeds)
+        return json.loads(calls[-1].stdout)
 
     def ask(self, command: str) -> Any:
         return json.loads(self.run(command + " --json", check=False).stdout)

@@ -67,6 +67,8 @@ public final class PacedPlayer {
         } else {
             next = tier.readFrom(frame -> isKeyAged(frame, LEAST_DELAY_MS, nowMs));
             next = next != null ? next : tier.readFrom(frame -> isKeyAged(frame, 0, nowMs));
+            // A key frame may have begun already.
+            next = next != null ? next : tier.readAll(piece -> nowMs - piece.beganMs() <= MOST_DELAY_MS);
         }
         splicer.switchTo(
                 next != null ? next : tier.readAll(piece -> piece.beganMs() >= assignedMs || isNextKey(piece)),
@@ -100,6 +102,11 @@ public final class PacedPlayer {
         splicer.showSlate(slate, likely, nowMs + outlet.backlogMs() - LEAST_DELAY_MS);
     }
 
+    /** Whether it plays a tier, and so can wait for the next one's key frame. */
+    public boolean hasTier() {
+        return splicer.playing() != null;
+    }
+
     public boolean showsSlate() {
         return splicer.showsSlate();
     }
@@ -114,7 +121,7 @@ public final class PacedPlayer {
         return playout.soundMs();
     }
 
-    /** Call it at least every 20 ms. Writes the packets that are due, as far as there is room, and returns their bytes. */
+    /** Call it every 20 ms or sooner, or else every 25 to 30. Writes the packets that are due, as far as there is room, and returns their bytes. */
     public int take(byte[] into, long nowMs) {
         outlet.setTime(nowMs);
         splicer.advance(nowMs);

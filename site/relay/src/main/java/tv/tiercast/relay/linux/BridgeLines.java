@@ -23,6 +23,7 @@ import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.relay.box.LinePorts;
+import tv.tiercast.relay.play.Senders;
 import tv.tiercast.relay.play.StreamSink;
 import tv.tiercast.relay.repair.BoxRepair;
 import tv.tiercast.runtime.Loop;
@@ -42,7 +43,7 @@ public final class BridgeLines implements LinePorts {
     private final IgmpSocket igmp;
     private final RtcpDesk rtcp;
     private final QueueDrops queues = new QueueDrops();
-    private final SendBuffer scratch = new SendBuffer();
+    private final Senders senders = new SendThreads(Runtime.getRuntime().availableProcessors());
     private volatile BridgeView.Indexes indexes;
     /** The one that streams are sent from; 0 if there is none. */
     private volatile int ownAddress;
@@ -110,6 +111,11 @@ public final class BridgeLines implements LinePorts {
     }
 
     @Override
+    public Senders senders() {
+        return senders;
+    }
+
+    @Override
     public void setRepairing(boolean on) {
         rtcp.setServing(on);
     }
@@ -142,14 +148,13 @@ public final class BridgeLines implements LinePorts {
         // The group names the sender, so that every relay is the same one to a box.
         DatagramPacker packer =
                 new DatagramPacker(address.rtp(), address.address().group(), rtpNumbers);
-        StreamDrops drops =
-                new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index), scratch.bytes);
+        StreamDrops drops = new StreamDrops(index, address.address().group(), () -> queues.dropsAt(index));
         BoxRepair repair = address.rtp()
                 ? new BoxRepair(
                         rtcp.repairsOf(index), ThreadLocalRandom.current().nextInt())
                 : null;
-        LineStream stream = new LineStream(
-                () -> new LineSocket(index, address.address()), packer, lineKbps, drops, scratch, repair);
+        LineStream stream =
+                new LineStream(() -> new LineSocket(index, address.address()), packer, lineKbps, drops, repair);
         if (address.rtp()) {
             rtcp.addTarget(address.address().source());
             stream.whenClosed(rtcp.register(index, address.address().group(), stream));
