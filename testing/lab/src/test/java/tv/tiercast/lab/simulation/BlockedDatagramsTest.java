@@ -57,6 +57,16 @@ class BlockedDatagramsTest {
     }
 
     @Test
+    void appendsThatAreTooLargeForThePathTakeTheLinkWithAnAlarm() {
+        JsonNode summary = play(
+                ZAPPING,
+                world -> world.network()
+                        .tapDatagrams((from, to, bytes) -> isController(to) && bytes.length > 150 ? null : bytes));
+
+        assertServedByTheLink(summary);
+    }
+
+    @Test
     void aSoundPathRaisesNoAlarm() {
         play(ZAPPING, world -> {});
 
