@@ -141,7 +141,7 @@ With 2,000 links to each controller the fleet does start (seed 91573), and then 
 
 The controllers' own messages share that tunnel, so they lose touch with each other too. We did not try 3,000 sites on this build, since a third of that had failed.
 
-## What stands in the way
+## What stood in the way then
 
 1. **Packets for each link.** These controllers pass about 100,000 packets a second in each direction. Even 2,000 links exceed that under load. Datagrams, liveness by work, and timers that back off are the cure.
 2. **Restarts of 13 s and more,** which are spent on ledgers and compilers.
@@ -237,3 +237,34 @@ The run with two lanes had 2 `priority` findings for one viewer, and 11 refusals
 2. **The soft limit traded memory for CPU.** Each controller has 3.5 GB in place of 8.4, and its collector takes 0.8 cores in place of 0.1.
 3. **A pause of one second is the worst fault.** The median request took 1 to 1.7 s for 5 to 7 s after three of the four pauses, and 100 to 400 ms after a kill. At the worst, the paused controller led every shard, and all of them went to one that had restarted 5 s before.
 4. **The second after a cut of every link still has a median of 0.9 s.**
+
+### The same with more room for the heap: no pass
+
+`short-evening` with seed 41340 ran once on `32b4b76f9`, on other machines. That build lets the heap's soft limit grow until collections are cheap. One controller lost 22 to 32% of its cores to its host.
+**It had 43 `priority` findings,** 22 refusals for overload and 16 as cut off, and 23 sites changed agent with no fault. The five findings that it printed were all viewers that were lowered past a dearer open group, so [the mend for that](bugs/one-lost-report-behind-a-slow-path.md) was not the whole cause. None is traced.
+
+| p50 / p99, ms | The limit | The wait | Of that: the lab's delay | To delivery | To the answer |
+|---|---|---|---|---|---|
+| All requests | 16 / 83 | 93 / 5,997 | 0.2 / 889 | 86 / 5,931 | 1.1 / 77 |
+| In calm | 16 / 77 | 40 / 684 | 0.2 / 196 | 39 / 494 | 0.2 / 43 |
+| In the burst | 18 / 78 | 160 / 6,455 | 0.2 / 350 | 152 / 6,390 | 2.6 / 88 |
+| On unstarved machines | 14 / 49 | 80 / 5,931 | 0.1 / 528 | 76 / 5,898 | 0.8 / 50 |
+| Every link halved, until viewers hold it | 1.1 / 48 for a sync | 78 / 1,769 | | | |
+
+| When the site machines had finished | Half | 90% | The last | Why the last were last |
+|---|---|---|---|---|
+| The first audience, s | 23 | 34 | 100 | They were 86 to 88% busy. |
+| Every link halved, ms | 83 | 185 | 2,084 | Two lost 52% to their hosts. |
+| The burst of 10 s, s | 10.7 | 16.2 | 16.9 | Their sites were all in one shard. |
+
+In the burst the mean controller computed for 2.8 cores, was in the kernel for 2.6, idled for 1.4 and lost 1.0. Its shards ran for 1.25 and waited for 3.5. The collector fell to 0.2 cores, and memory rose to 8.7 GB again. The burst's median did not change.
+
+**One shard seems to have stopped for about 7 s, with no fault.** The three last machines held sites of shard 7 alone. The p99 jumped at 34 s, and at 41 s that shard's leader, on the starved controller, was elected again in a new term. Its other shards went on. Nothing else is in the logs, so we do not know whether its loop was blocked or its followers unheard.
+
+## What stands in the way now
+
+1. **A shard that stalls alone,** as above, and the five to seven slow seconds after a controller's pause. Neither is traced, and each sets a p99 of seconds.
+2. **The controllers' cores in a burst.** The shards' threads wait three to four times as long as they run. The kernel and the tunnel take a third of each machine, and the history 0.6 cores. A record still allocates 1.4 kB, which costs either memory or the collector's time.
+3. **The second after a cut of every link,** whose median request takes 0.8 to 1 s.
+4. **A storm's work on a site machine,** which is [about 180 ms of CPU](a-storm-on-all-cores.md) for 50 sites.
+5. **Hosts that take half of a site machine.** There the lab's own viewers run seconds late.
