@@ -241,7 +241,7 @@ The run with two lanes had 2 `priority` findings for one viewer, and 11 refusals
 ### The same with more room for the heap: no pass
 
 `short-evening` with seed 41340 ran once on `32b4b76f9`, on other machines. That build lets the heap's soft limit grow until collections are cheap. One controller lost 22 to 32% of its cores to its host.
-**It had 43 `priority` findings,** 22 refusals for overload and 16 as cut off, and 23 sites changed agent with no fault. The five findings that it printed were all viewers that were lowered past a dearer open group, so [the mend for that](bugs/one-lost-report-behind-a-slow-path.md) was not the whole cause. None is traced.
+**It had 43 `priority` findings,** 22 refusals for overload and 16 as cut off, and 23 sites changed agent with no fault. The five findings that it printed were all viewers that were lowered past a dearer open group, so [the mend for that](bugs/one-lost-report-behind-a-slow-path.md) was not the whole cause. None is traced. In the one history that I read, the viewer had changed channel 1.5 s before, had missed no recent report, and reached that group 5 s later.
 
 | p50 / p99, ms | The limit | The wait | Of that: the lab's delay | To delivery | To the answer |
 |---|---|---|---|---|---|
