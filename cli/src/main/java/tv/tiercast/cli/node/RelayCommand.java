@@ -7,6 +7,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -53,15 +54,32 @@ public final class RelayCommand implements Runnable {
             description = "The relay's folder from 'tiercast keys enrol'.")
     private Path keys;
 
-    @Option(names = "--bridge", paramLabel = "NAME", description = "The bridge that the forwarder steers.")
-    private @Nullable String bridge;
+    /** As groups, so that a site's file which lacks the bridge is refused when it is read. */
+    static final class Wiring {
+        @Option(
+                names = "--uplink",
+                required = true,
+                paramLabel = "NAME",
+                description = "The bridge's port towards the head-end.")
+        private String uplink;
 
-    @Option(
-            names = "--uplink",
-            required = true,
-            paramLabel = "NAME",
-            description = "The bridge's port towards the head-end.")
-    private String uplink;
+        @ArgGroup(multiplicity = "1")
+        private Duty duty;
+    }
+
+    static final class Duty {
+        @Option(names = "--bridge", paramLabel = "NAME", description = "The bridge that the forwarder steers.")
+        private @Nullable String bridge;
+
+        @Option(
+                names = "--serve-key-frames",
+                paramLabel = "HOST:PORT",
+                description = "Be such a relay, and serve no site. It joins tiers on --uplink, and needs no --bridge.")
+        private @Nullable Address servesKeyFrames;
+    }
+
+    @ArgGroup(exclusive = false, multiplicity = "1")
+    private Wiring wiring;
 
     @Option(
             names = "--channels",
@@ -97,30 +115,21 @@ public final class RelayCommand implements Runnable {
     private @Nullable Address standby;
 
     // Takes a change to a channel that the site does not carry from over a second to a quarter. It is off since it
-    // needs a
-    // machine that has room for every tier. Turn it on where there is one. See journal/first-picture.md.
+    // needs a machine that has room for every tier. Turn it on where there is one. See journal/first-picture.md.
     @Option(
             names = "--key-frames-from",
             paramLabel = "HOST:PORT",
             description = "A relay upstream that serves key frames. Repeat it for a second.")
     private List<Address> keyFrameServers = List.of();
 
-    @Option(
-            names = "--serve-key-frames",
-            paramLabel = "HOST:PORT",
-            description = "Be such a relay, and serve no site. It joins tiers on --uplink, and needs no --bridge.")
-    private @Nullable Address servesKeyFrames;
-
     @Override
     public void run() {
         HeapHeadroom.keep();
-        if (servesKeyFrames != null
-                && bridge == null
-                && channels == null
-                && http == null
-                && keyFrameServers.isEmpty()) {
+        String bridge = wiring.duty.bridge;
+        Address servesKeyFrames = wiring.duty.servesKeyFrames;
+        if (servesKeyFrames != null && channels == null && http == null && keyFrameServers.isEmpty()) {
             serveKeyFrames(servesKeyFrames);
-        } else if (servesKeyFrames == null && bridge != null) {
+        } else if (bridge != null) {
             serveSite(bridge);
         } else {
             throw new BadInputException(
@@ -134,7 +143,7 @@ public final class RelayCommand implements Runnable {
             throw new BadInputException("the certificate in " + keys + " is not that of a relay");
         }
         try (RealPlatform platform = RealPlatform.startNode(credentials)) {
-            JoinedInterface tiers = new JoinedInterface(uplink);
+            JoinedInterface tiers = new JoinedInterface(wiring.uplink);
             tiers.showTo(new KeyFrameServer(platform, address, tiers));
             ReadyFile.announce(spec, "serving key frames on " + address);
             platform.awaitFailure();
@@ -166,7 +175,7 @@ public final class RelayCommand implements Runnable {
             RelayNode relay = new RelayNode(
                     platform,
                     settings,
-                    new BridgeLines(bridge, uplink, platform.newLoop("survey")),
+                    new BridgeLines(bridge, wiring.uplink, platform.newLoop("survey")),
                     new LoopbackSigns(bridge),
                     door);
             relay.ready.thenRun(() -> ReadyFile.announce(spec, "on " + bridge));
