@@ -72,3 +72,6 @@ A leader proposes routine writes once in 5 ms, though the first after a pause go
 We had expected 2.5 ms at the median, and got none, since most requests already find their shard idle. The p99 gained 3 ms, and a full-size shard, which is never that quiet, would gain nothing.
 It was taken out again, because it failed `DeclarationTest.aCutDoesNotWaitOutTheUsualSilenceOfAHungLeader`. Of 20 moments at which the leader hung, 19 took 13 to 18 ms as before, and the test's own took 106.
 There the leader hung with entries on their way to a follower. Our guess from the log is that the follower had yet to apply the joins, and so did not take the declaration for a cut. If so, that window exists with the beat too.
+
+**Later, with datagrams and blind storage,** `652401898` took turns with 0.7.0 three times on a quieter host. Joins took 13.5 / 26.7, 13.8 / 31.2 and 13.7 / 27.6 ms, against 32.6 / 53.7, 32.8 / 55.4 and 32.3 / 52.8. No promise was broken.
+Cuts did not gain. A link's took 23, 19 and 25 ms at p99, against 16, 18 and 17, and an operator's 22 to 24 at the median, against 18 to 20. The newer lab gives each site its own links, and the older one does not.

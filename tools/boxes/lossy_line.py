@@ -18,7 +18,7 @@ class LossyLine:
         self.repairs = 0
         ip([f"link set line{line} gso_max_segs 1", f"link add far{line} up type veth peer name {self.name}",
             f"addr add 10.3.0.{line} dev {self.name}", f"link set {self.name} up"])
-        near, far = (socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_IP)) for _ in range(2))
+        near, far = (socket.socket(socket.AF_PACKET, socket.SOCK_RAW) for _ in range(2))
         near.bind((f"tv{line}", ETH_P_IP))
         far.bind((f"far{line}", ETH_P_IP))
         for source, sink in ((near, far), (far, near)):

@@ -45,7 +45,8 @@ def damage(stream: bytes, place: dict[str, int]) -> str:
 def check_stranger(site: Site) -> None:
     """A line asks for the client's group, which it does not hold, and sends malformed RTCP."""
     group = tier_group(CLIENT, 1)
-    watcher, tap = (socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x800)) for _ in range(2))
+    # With a protocol, a socket would take the packets of every interface until it is bound.
+    watcher, tap = (socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM) for _ in range(2))
     watcher.bind((f"tv{STRANGER}", 0x800))
     tap.bind((f"tv{CLIENT}", 0x800))
     tap.settimeout(60)
