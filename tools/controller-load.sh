@@ -127,7 +127,7 @@ TIERCAST_JAVA_OPTS="-XX:-UseParallelGC -XX:+UseZGC -Xms${SITE_HEAP:-6g} -Xmx${SI
   pinned "$count" synthetic play "$scenario" ${FLEET_OPTS:-} --keys "$out/keys/sites" --cluster "$out/keys/cluster.json" --settle-s 12 ${PLAY_OPTS:-} \
   "${listeners[@]}" > "$out/figures.json" 2> "$out/sites.log" &
 sites=$!
-await() { until grep -qs "$1" "$out/sites.log"; do kill -0 $sites; sleep 0.1; done; }
+await() { until grep -qs "$1" "$out/sites.log"; do kill -0 $sites; sleep 0.01; done; }
 await joined
 if [ "${CONTROLLERS_UP:-$count}" -lt "$count" ]; then
   kill -KILL "$(cat "$out/pid-2")"
