@@ -4,7 +4,6 @@ import java.net.InetSocketAddress;
 
 /** A UDP port. */
 public interface DatagramPort {
-    int NO_DESCRIPTOR = -1;
     long UNDATED = Long.MIN_VALUE;
 
     /**
@@ -63,12 +62,12 @@ public interface DatagramPort {
      */
     long arrivedUs();
 
-    /** Reads each datagram only once the last has been handled, so that the kernel's last stamp is the present one's. */
-    default void readSingly() {}
+    /** For a load generator: has the machine note when each datagram comes. Call it before any can, and never {@link #arrivedUs}. */
+    default void noteWaits() {}
 
-    /** The Linux socket behind it, for a load generator that asks the kernel when datagrams arrived. */
-    default int descriptor() {
-        return NO_DESCRIPTOR;
+    /** For the handler, after {@link #noteWaits}: how long the present datagram had been here, or 0 if the machine does not say. */
+    default long waitedUs() {
+        return 0;
     }
 
     Address address();

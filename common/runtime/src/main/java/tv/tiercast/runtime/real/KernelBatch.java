@@ -25,7 +25,14 @@ final class KernelBatch implements DatagramBatch {
     static final int NAME_LENGTH_AT = 8;
     static final int VECTOR_POINTER_AT = 16;
     static final int VECTOR_LENGTH_AT = 24;
+    private static final int CONTROL_POINTER_AT = 32;
+    private static final int CONTROL_LENGTH_AT = 40;
     private static final int RECEIVED_AT = 56;
+
+    // A cmsghdr with a timeval. A dated batch answers nothing, so these lie where its answers' headers would.
+    private static final int STAMP_BYTES = 32;
+    private static final int STAMP_SECONDS_AT = 16;
+    private static final int STAMP_MICROS_AT = 24;
 
     // Then each has a slot: its sockaddr_in or sockaddr_in6, an iovec for each way and its bytes. A report fills two
     // cache lines.
@@ -57,6 +64,7 @@ final class KernelBatch implements DatagramBatch {
     private final long address;
     private int size;
     private int replies;
+    private boolean dated;
 
     KernelBatch() {
         BatchCalls.recvmmsg(-1, 0, 0, 0, 0); // binds it now, and not at the first datagram
@@ -72,6 +80,17 @@ final class KernelBatch implements DatagramBatch {
         }
     }
 
+    /** For sockets that have {@code SO_TIMESTAMP}. It can send no {@link #reply}. */
+    static KernelBatch dated() {
+        KernelBatch batch = new KernelBatch();
+        batch.dated = true;
+        batch.size = MAX_SIZE;
+        for (int i = 0; i < MAX_SIZE; i++) {
+            batch.memory.putLong(i * HEADER_BYTES + CONTROL_POINTER_AT, batch.address + stamp(i));
+        }
+        return batch;
+    }
+
     /** Whether this system has the calls, which are then bound. */
     static boolean isAvailable() {
         try {
@@ -85,8 +104,12 @@ final class KernelBatch implements DatagramBatch {
         return Pointer.nativeValue(Native.getDirectBufferPointer(direct));
     }
 
-    /** Takes what waits in the socket, up to a full batch. Use it for one socket only. */
+    /** Takes what waits in the socket, up to a full batch. Unless it is dated, use it for one socket only. */
     KernelBatch read(Socket socket) {
+        for (int i = 0; dated && i < size; i++) {
+            memory.putInt(i * HEADER_BYTES + NAME_LENGTH_AT, NAME_BYTES)
+                    .putLong(i * HEADER_BYTES + CONTROL_LENGTH_AT, STAMP_BYTES);
+        }
         size = socket.isOpen()
                 ? Math.max(0, BatchCalls.recvmmsg(socket.intValue(), address, MAX_SIZE, MSG_DONTWAIT, 0))
                 : 0;
@@ -109,6 +132,14 @@ final class KernelBatch implements DatagramBatch {
     @Override
     public int length(int index) {
         return memory.getInt(index * HEADER_BYTES + RECEIVED_AT);
+    }
+
+    /** In a dated batch: when it reached this machine, by the time of day, if the kernel has said. */
+    long arrivedUs(int index, long otherwiseUs) {
+        return memory.getLong(index * HEADER_BYTES + CONTROL_LENGTH_AT) < STAMP_BYTES
+                ? otherwiseUs
+                : memory.getLong(stamp(index) + STAMP_SECONDS_AT) * 1_000_000
+                        + memory.getLong(stamp(index) + STAMP_MICROS_AT);
     }
 
     @Override
@@ -159,6 +190,10 @@ final class KernelBatch implements DatagramBatch {
             sent += Math.max(1, BatchCalls.sendmmsg(socket.intValue(), first, replies - sent, MSG_DONTWAIT));
         }
         replies = 0;
+    }
+
+    private static int stamp(int index) {
+        return (MAX_SIZE + index) * HEADER_BYTES;
     }
 
     private static int slot(int index) {

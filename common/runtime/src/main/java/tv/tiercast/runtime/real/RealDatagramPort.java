@@ -29,6 +29,8 @@ import tv.tiercast.runtime.Network.DatagramHandler;
 /** A UDP port that reads and writes in batches. */
 @SuppressWarnings("FutureReturnValueIgnored") // a datagram may be lost
 final class RealDatagramPort implements DatagramPort {
+    static final int NO_DESCRIPTOR = -1;
+
     private static final Logger LOG = LoggerFactory.getLogger(RealDatagramPort.class);
     private static final int BATCH = 64;
     private static final int BATCHES_PER_READ = 4;
@@ -54,6 +56,7 @@ final class RealDatagramPort implements DatagramPort {
     private boolean flushDue;
     private @Nullable BatchReader quiet;
     private @Nullable KernelArrivals arrivals;
+    private volatile @Nullable DatedReader dated;
 
     /** Gives this port, or a companion, its quiet socket. */
     private Consumer<RealDatagramPort> sorting = port -> {};
@@ -305,7 +308,18 @@ final class RealDatagramPort implements DatagramPort {
     }
 
     @Override
-    public void readSingly() {
+    public void noteWaits() {
+        dated = DatedReader.insteadOf(channel, loop, handler);
+    }
+
+    @Override
+    public long waitedUs() {
+        DatedReader reader = dated;
+        return reader == null ? 0 : reader.waitedUs();
+    }
+
+    /** Reads each datagram only once the last has been handled, so that the kernel's last stamp is the present one's. */
+    void readSingly() {
         if (Transport.EPOLL) {
             channel.config().setOption(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, 0);
             channel.config()
@@ -314,8 +328,7 @@ final class RealDatagramPort implements DatagramPort {
         }
     }
 
-    @Override
-    public int descriptor() {
+    int descriptor() {
         return channel instanceof UnixChannel socket ? socket.fd().intValue() : NO_DESCRIPTOR;
     }
 

@@ -10,26 +10,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.runtime.Address;
-import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
 
 class KernelArrivalsTest {
     private static final long APART_MS = 100;
 
     private final CompletableFuture<KernelArrivals> arrivals = new CompletableFuture<>();
-    private final BlockingQueue<Long> waitsUs = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Long> arrivalsUs = new LinkedBlockingQueue<>();
 
     @Test
     void aDatagramKeepsItsOwnTimeWhenALaterOneWaitsBehindIt() throws Exception {
         try (RealPlatform platform = RealPlatform.withoutLinks();
                 DatagramSocket agent = new DatagramSocket()) {
             Loop loop = platform.newLoop("viewers");
-            DatagramPort port = platform.network()
+            RealDatagramPort port = (RealDatagramPort) platform.network()
                     .bind(
                             Address.loopback(0),
                             loop,
-                            (from, data, length) -> waitsUs.add(arrivals.join().waitedUs()));
-            assumeTrue(port.descriptor() != DatagramPort.NO_DESCRIPTOR);
+                            (from, data, length) ->
+                                    arrivalsUs.add(arrivals.join().arrivedUs()));
+            assumeTrue(port.descriptor() != RealDatagramPort.NO_DESCRIPTOR);
             arrivals.complete(new KernelArrivals(port));
             CompletableFuture<Void> busy = new CompletableFuture<>();
             loop.execute(busy::join);
@@ -42,7 +42,8 @@ class KernelArrivalsTest {
             agent.send(packet);
             busy.complete(null);
 
-            assertThat(waitsUs.take()).isGreaterThan(APART_MS * 1_000 / 2);
+            long firstUs = arrivalsUs.take();
+            assertThat(arrivalsUs.take() - firstUs).isGreaterThan(APART_MS * 1_000 / 2);
         }
     }
 }

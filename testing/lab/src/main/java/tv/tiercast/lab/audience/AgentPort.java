@@ -17,7 +17,6 @@ import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
-import tv.tiercast.runtime.real.KernelArrivals;
 
 /** The UDP ports that the viewers of one route share, and the access network that loses, delays and repeats. */
 final class AgentPort {
@@ -33,7 +32,6 @@ final class AgentPort {
     private final AudienceLane lane;
     private final KnownAgents agents;
     private final List<DatagramPort> sockets = new ArrayList<>();
-    private final List<KernelArrivals> arrivals = new ArrayList<>();
     private final Scenario.Reports reports;
     private final double messagesLost;
     private final Int2ObjectOpenHashMap<SimSite> sites = new Int2ObjectOpenHashMap<>();
@@ -57,8 +55,8 @@ final class AgentPort {
             sockets.add(network.bind(
                     Viewer.localAddressFor(agent),
                     loop,
-                    (from, data, length) -> onDatagram(arrivals.get(index), from, data, length)));
-            arrivals.add(new KernelArrivals(sockets.get(index)));
+                    (from, data, length) -> onDatagram(sockets.get(index), from, data, length)));
+            sockets.get(index).noteWaits();
         }
     }
 
@@ -86,17 +84,22 @@ final class AgentPort {
         return resolved.computeIfAbsent(address, Address::resolve);
     }
 
+    /** For a viewer that reports at this millisecond. Those of a beat share a socket, so that their reports fill bundles. */
+    DatagramPort socketFor(int phaseMs) {
+        return sockets.get(phaseMs / lane.beat.periodMs() % sockets.size());
+    }
+
     /** Sends what is in the lane's buffer, unless it is lost. Returns whether it went. */
-    boolean sendMessage(InetSocketAddress to, int length) {
+    boolean sendMessage(DatagramPort from, InetSocketAddress to, int length) {
         boolean goes = lane.random.nextDouble() >= messagesLost;
         if (goes) {
-            send(to, lane.buffer, length);
+            send(from, to, lane.buffer, length);
         }
         return goes;
     }
 
     /** Sends the report in the lane's buffer, and returns by how many milliseconds it is delayed, or {@link #LOST}. */
-    int sendReport(InetSocketAddress to, int length, long measuredUs, int leastDelayMs) {
+    int sendReport(DatagramPort from, InetSocketAddress to, int length, long measuredUs, int leastDelayMs) {
         double fate = lane.random.nextDouble();
         if (fate < reports.lost()) {
             return LOST;
@@ -105,30 +108,29 @@ final class AgentPort {
         if (fate < reports.lost() + reports.late()) {
             delayMs += lane.beat.delayMs((int) (lane.random.nextDouble() * reports.lateMaxS() * Pacer.MS_PER_SECOND));
         }
-        sendCopy(to, length, measuredUs, delayMs);
+        sendCopy(from, to, length, measuredUs, delayMs);
         if (lane.random.nextDouble() < reports.duplicated()) {
-            sendCopy(to, length, measuredUs, delayMs + lane.beat.delayMs(lane.random.nextInt(LONGEST_ECHO_MS)));
+            sendCopy(from, to, length, measuredUs, delayMs + lane.beat.delayMs(lane.random.nextInt(LONGEST_ECHO_MS)));
         }
         return delayMs;
     }
 
-    private void sendCopy(InetSocketAddress to, int length, long measuredUs, int delayMs) {
+    private void sendCopy(DatagramPort from, InetSocketAddress to, int length, long measuredUs, int delayMs) {
         lane.counts.countReport(); // also one that the scenario delays past its end
         if (delayMs == 0) {
-            emitReport(to, lane.buffer, length);
+            emitReport(from, to, lane.buffer, length);
         } else {
             byte[] copy = Arrays.copyOf(lane.buffer, length);
-            lane.pacer.at(measuredUs + delayMs * 1_000L, () -> emitReport(to, copy, copy.length));
+            lane.pacer.at(measuredUs + delayMs * 1_000L, () -> emitReport(from, to, copy, copy.length));
         }
     }
 
-    private void emitReport(InetSocketAddress to, byte[] data, int length) {
+    private void emitReport(DatagramPort from, InetSocketAddress to, byte[] data, int length) {
         unread.onReport(to);
-        send(to, data, length);
+        send(from, to, data, length);
     }
 
-    private void send(InetSocketAddress to, byte[] data, int length) {
-        DatagramPort socket = sockets.get(Math.floorMod(Datagrams.viewer(data), sockets.size()));
+    private void send(DatagramPort socket, InetSocketAddress to, byte[] data, int length) {
         if (reports.bundled()) {
             socket.sendBundled(to, data, length);
         } else {
@@ -136,11 +138,10 @@ final class AgentPort {
         }
     }
 
-    private void onDatagram(KernelArrivals kernel, InetSocketAddress from, byte[] data, int length) {
+    private void onDatagram(DatagramPort socket, InetSocketAddress from, byte[] data, int length) {
         if (Datagrams.framed(length) && lane.random.nextDouble() >= messagesLost) {
             byte[] copy = Arrays.copyOf(data, length);
-            long waitedUs = kernel.waitedUs();
-            lane.inbox.add(() -> hear(from, copy), lane.inbox.clockUs() - waitedUs);
+            lane.inbox.addAfter(socket.waitedUs(), () -> hear(from, copy));
         }
     }
 

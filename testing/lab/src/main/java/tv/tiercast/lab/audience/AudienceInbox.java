@@ -49,7 +49,7 @@ final class AudienceInbox {
             task.accept(latestUs);
         } else {
             // The caller may be half way through a message, so no arrival is handled here, however many wait.
-            enqueue(() -> task.accept(latestUs), NOW);
+            enqueue(new Arrival(clockUs(), NOW, () -> task.accept(latestUs)));
         }
     }
 
@@ -83,14 +83,24 @@ final class AudienceInbox {
     }
 
     void add(Runnable task, long cameUs) {
-        enqueue(task, cameUs);
+        add(new Arrival(clockUs(), cameUs, task));
+    }
+
+    /** For what has already waited so long on this machine. */
+    void addAfter(long waitedUs, Runnable task) {
+        long atUs = clockUs();
+        add(new Arrival(atUs, atUs - waitedUs, task));
+    }
+
+    private void add(Arrival arrival) {
+        enqueue(arrival);
         while (waiting.size() > MOST_WAITING) {
             handleOne();
         }
     }
 
-    private void enqueue(Runnable task, long cameUs) {
-        waiting.add(new Arrival(clockUs(), cameUs, task));
+    private void enqueue(Arrival arrival) {
+        waiting.add(arrival);
         if (!turnDue) {
             turnDue = true;
             loop.execute(turn);

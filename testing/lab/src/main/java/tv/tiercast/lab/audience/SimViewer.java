@@ -25,6 +25,7 @@ import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.DatagramPort;
 
 /**
  * One simulated viewer, second by second: it measures its true link, judges its picture, reports, and follows its
@@ -44,6 +45,8 @@ final class SimViewer {
     final int rank;
 
     private final int device;
+    private final int phaseMs;
+    private final DatagramPort socket;
     private final boolean paced;
     private final boolean sharesLine;
     private final ViewerLink link;
@@ -84,6 +87,8 @@ final class SimViewer {
         this.agents = site.agents;
         this.requester = new Requester(this, ticket, profile);
         this.session = requester.session();
+        this.phaseMs = site.lane.beat.nextPhaseMs();
+        this.socket = site.port.socketFor(phaseMs);
     }
 
     /** Whether it still wants a picture. */
@@ -98,7 +103,7 @@ final class SimViewer {
 
     void arrive(long dueUs, boolean ofFirstAudience) {
         Pacer pacer = site.lane.pacer;
-        long lastUs = pacer.enrol(this, site.lane.beat.nextPhaseMs());
+        long lastUs = pacer.enrol(this, phaseMs);
         measure(lastUs, pacer.second(lastUs), false);
         requester.join(dueUs, ofFirstAudience);
     }
@@ -235,7 +240,7 @@ final class SimViewer {
 
     void sendMessage(int length) {
         boolean withReport = session.busy() && carriesReport(length);
-        if (site.port.sendMessage(agents.agent(), length) && withReport) {
+        if (site.port.sendMessage(socket, agents.agent(), length) && withReport) {
             ReportTrail.markSent(trail, measuredUs, Math.max(measuredUs, site.lane.inbox.nowUs()));
             recordBounds();
         }
@@ -265,7 +270,7 @@ final class SimViewer {
 
     void sendToStandbys(int count, int length) {
         openTo(agents.standbys(count));
-        alsoOpenTo.forEach(standby -> site.port.sendMessage(standby, length));
+        alsoOpenTo.forEach(standby -> site.port.sendMessage(socket, standby, length));
     }
 
     /** A site's viewers share one record, which then stays in the processor's cache. */
@@ -326,7 +331,7 @@ final class SimViewer {
             site.lane.counts.countSecond(rank, picture(bandwidthKbps - (loadKbps - heldKbps), seenLossPpm, dropped));
             int length = session.writeReport(site.lane.buffer);
             if (length > 0) {
-                delayMs = site.port.sendReport(agents.agent(), length, atUs, events.reportDelayMs());
+                delayMs = site.port.sendReport(socket, agents.agent(), length, atUs, events.reportDelayMs());
             }
         }
         ReportTrail.put(trail, atUs, paced ? receivedKbps : bandwidthKbps, lossPpm, delayMs);
