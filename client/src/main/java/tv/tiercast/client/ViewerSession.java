@@ -321,6 +321,9 @@ public final class ViewerSession {
 
     private void onMessage(ToViewer message, long nowUs) {
         boolean synced = message.hasWelcome() && onWelcome(message.getWelcome(), nowUs);
+        if (message.getSpareCopy() && message.getAssignment().getNumber() <= heldNumber) {
+            return;
+        }
         if (message.hasAssignment()) {
             onAssignment(message.getAssignment());
         }

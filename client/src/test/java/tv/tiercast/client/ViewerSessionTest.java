@@ -140,6 +140,17 @@ class ViewerSessionTest implements SessionHost {
     }
 
     @Test
+    void aSpareCopyIsConfirmedOnlyIfItIsNews() {
+        ask();
+        sent.clear();
+        for (long number : new long[] {2, 2, 1}) {
+            hear(ToViewer.newBuilder().setAssignment(assignment(number, 400)).setSpareCopy(true));
+        }
+        assertThat(told).containsExactly(assignment(2, 400));
+        assertThat(sent).map(FromViewer::getHeldNumber).containsExactly(2L);
+    }
+
+    @Test
     void ignoresForgedDamagedAndReplayedDatagrams() {
         ask();
         long oldNonce = nonces;

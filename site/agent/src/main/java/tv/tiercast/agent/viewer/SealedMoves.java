@@ -19,8 +19,11 @@ final class SealedMoves {
 
     /** Other threads read the endpoint and the assignment, which never change. */
     private record Move(Session session, ViewerEndpoint to, Assignment assignment) {
-        Datagram seal() {
-            return to.seal(ToViewer.newBuilder().setAssignment(assignment).build());
+        Datagram seal(boolean spare) {
+            return to.seal(ToViewer.newBuilder()
+                    .setAssignment(assignment)
+                    .setSpareCopy(spare)
+                    .build());
         }
     }
 
@@ -45,7 +48,7 @@ final class SealedMoves {
             List<Move> burst = movesOf(delivered, slots, found, sessions);
             unconfirmed.addAll(burst);
             burstsUnsent.incrementAndGet();
-            sender.send(Lists.transform(burst, Move::seal), onSent);
+            sender.send(Lists.transform(burst, move -> move.seal(false)), onSent);
         });
         moved = unconfirmed.size();
         onSent.run();
@@ -96,6 +99,6 @@ final class SealedMoves {
 
     /** Tells those again who had not confirmed at {@link #haveOnlyStragglers}. */
     void repeat() {
-        sender.sendLast(Lists.transform(List.copyOf(unconfirmed), Move::seal));
+        sender.sendLast(Lists.transform(List.copyOf(unconfirmed), move -> move.seal(true)));
     }
 }
