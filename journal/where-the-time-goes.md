@@ -268,3 +268,7 @@ In the burst the mean controller computed for 2.8 cores, was in the kernel for 2
 3. **The second after a cut of every link,** whose median request takes 0.8 to 1 s.
 4. **A storm's work on a site machine,** which is [about 180 ms of CPU](a-storm-on-all-cores.md) for 50 sites.
 5. **Hosts that take half of a site machine.** There the lab's own viewers run seconds late.
+
+## A question about five million
+
+7. Does `national-event` start and recover on three controllers of eight cores, in three data centres, and what gives way first? No run of that size has had a verdict.
