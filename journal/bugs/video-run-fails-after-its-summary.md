@@ -1,10 +1,11 @@
 # A video run failed after a summary with no violation
 
-**Found by** the CI run that refused `bed59b26`, in `VideoIT.aCutToThirtyPercentKeepsThePromisesAndThePictures`. **It is open, and not traced.**
+**Found by** two CI runs, in `VideoIT.aCutToThirtyPercentKeepsThePromisesAndThePictures`. The first kept only the start of the failure. The second ended with "the check never_dropped.admission judged no case".
 
-**How it showed.** `tiercast run` printed a summary with no violation and no doubt of the lab's, and then did not end with status 0. CI kept only the first 40 lines of the failure, and the verdict comes last.
+**Cause.** The lab dialled the forwarder to watch it, and let the first audience join in the same moment. The watch needs a TLS handshake in a cold JVM, and a join needs only datagrams. If the joins won, the first table that the checker saw already held the viewers, so it rightly judged none of their joins. A scenario without channel changes has no others.
 
-**What we tried.** The scenario passed three times on four cores, and in each full CI run since. By reading, none of the checker's reasons for "Not a pass" fits a run of twelve viewers that changed no channel.
-That leaves an error or a hang while the run closed, which we could not bring about.
+**A wrong guess.** After the first failure we read the checker's reasons for "Not a pass", and thought that none fitted twelve viewers who changed no channel.
 
-**What changed.** CI now prints the end of a long failure too, so the next one will name its cause.
+**Fix.** Nobody joins until each site's forwarder has shown its table, and twice the checker's allowance for clocks has passed. That allowance matters if a box has joined first. Every run's first joins are now judged, where some were skipped before.
+
+**Test.** `AudienceTest.nobodyJoinsBeforeTheCheckerCanSeeIt`, with a forwarder that takes 300 ms to answer a watch.

@@ -3,10 +3,12 @@ package tv.tiercast.lab.audience;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import tv.tiercast.checker.replay.ReplayedSite;
 
 /**
  * Joins a lane's first audience as fast as the cluster answers, taking the sites in turn. The number of joins under
  * way starts small, since the cluster may still be starting, and grows with each answer.
+ * Nobody joins until every site's forwarder is watched, since the checker judges no join that it may have missed.
  */
 final class ColdStart {
     private static final int FIRST_WINDOW = 16;
@@ -18,6 +20,7 @@ final class ColdStart {
     private final Queue<SimSite> sites = new ArrayDeque<>();
     private final Runnable whenDone;
     private int window = FIRST_WINDOW;
+    private int unwatchedSites;
     private int underWay;
     private boolean welcomed;
     private boolean paused;
@@ -31,7 +34,20 @@ final class ColdStart {
 
     void begin(List<SimSite> all) {
         all.stream().filter(SimSite::awaitsFirstAudience).forEach(sites::add);
-        fill();
+        unwatchedSites = all.size();
+        beginIfWatched();
+    }
+
+    /** A site's forwarder has shown its table for the first time. */
+    void onWatched() {
+        unwatchedSites--;
+        beginIfWatched();
+    }
+
+    private void beginIfWatched() {
+        if (unwatchedSites == 0) {
+            pacer.at(pacer.nowUs() + 2 * ReplayedSite.SLACK_US, this::fill);
+        }
     }
 
     void onWelcomed() {

@@ -55,6 +55,7 @@ final class SimSite {
 
     private final DeliveryTable.Observer observer = this::onHolding;
     private long lastIssuedUs = ViewerProfile.FIRST_TICKET.getIssuedUs();
+    private boolean watched;
     private boolean followsOverload;
     private boolean hidesLoss;
     private long lastExpiryS = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond();
@@ -185,6 +186,10 @@ final class SimSite {
         uplink.onLoadOrCapacity(lane.pacer.nowUs());
         followOverload();
         record(event().setDelivery(delivery));
+        if (!watched) {
+            watched = true;
+            lane.coldStart.onWatched();
+        }
     }
 
     SiteEvent.Builder event() {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RecentReports;
 import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.protocol.ledger.Priority;
 
 /** Holds the lab's figures against a site whose behaviour is known. All times are simulated. */
@@ -37,6 +38,23 @@ class AudienceTest {
         assertThat(summary.at("/tune_ms/p50").asDouble()).isBetween(7.0, 9.0);
         assertThat(summary.at("/moves_per_viewer_hour").asDouble()).isZero();
         assertThat(summary.at("/cold_start_s").asDouble()).isPositive();
+    }
+
+    @Test
+    void nobodyJoinsBeforeTheCheckerCanSeeIt() {
+        ToyRun run = new ToyRun(STILL);
+        run.finishAfter(1);
+        List<SiteEvent> recorded = new ArrayList<>();
+        History history = run.history();
+        history.readPart(history.parts().get(0), (SiteEvent event) -> recorded.add(event));
+
+        SiteEvent watched =
+                recorded.stream().filter(SiteEvent::hasDelivery).findFirst().orElseThrow();
+        assertThat(watched.getDelivery().getHoldingsList()).isEmpty();
+        assertThat(recorded)
+                .filteredOn(SiteEvent::hasRequest)
+                .hasSize(500)
+                .allMatch(join -> join.getAtUs() > watched.getAtUs() + ReplayedSite.SLACK_US);
     }
 
     @Test

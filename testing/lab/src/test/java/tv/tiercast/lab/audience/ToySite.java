@@ -43,6 +43,7 @@ final class ToySite implements LinkHandler {
     static final Address FORWARDER = Address.loopback(7002);
     static final long ANSWER_MS = 7;
     static final long REFIT_MS = 400;
+    static final long WATCH_MS = 300;
     static final int HIGH_KBPS = 4_500;
     static final int LOW_KBPS = 400;
 
@@ -84,9 +85,7 @@ final class ToySite implements LinkHandler {
     }
 
     @Override
-    public void onOpen(Link link) {
-        watcher = link;
-    }
+    public void onOpen(Link link) {}
 
     @Override
     public void onFrame(Link link, byte[] frame) {
@@ -95,6 +94,11 @@ final class ToySite implements LinkHandler {
                 if (call.hasSetCapacity()) {
                     int next = call.getSetCapacity().hasKbps() ? LOW_KBPS : HIGH_KBPS;
                     loop.schedule(REFIT_MS, MILLISECONDS, () -> refit(next));
+                } else if (call.hasWatch()) {
+                    loop.schedule(WATCH_MS, MILLISECONDS, () -> {
+                        watcher = link;
+                        assign(watching(), Reason.REQUESTED);
+                    });
                 }
             }
         } catch (InvalidProtocolBufferException e) {
