@@ -1,6 +1,5 @@
 package tv.tiercast.lab.video;
 
-import com.google.common.base.Splitter;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,9 +9,7 @@ import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,23 +32,21 @@ final class HeadEnd {
     private static final long LINGER_US = 5_000_000;
 
     private static final long TURN_NANOS = 500_000;
-    private static final long NOTED_LAG_US = 5_000;
 
     private record Demand(ChannelConfig channel, int rung, int change) {}
 
     private final Clips clips;
     private final List<Clip> byRung;
     private final long startUs;
-    private final Path lagFile;
+    private final HeadEndLag.Notes lag;
     private final Queue<Demand> demands = new ConcurrentLinkedQueue<>();
     private final Map<TierConfig, Sender> byTier = new HashMap<>();
     private final List<Sender> senders = new ArrayList<>();
     private final ByteBuffer datagram = ByteBuffer.allocateDirect(PaddedStream.MOST_BYTES);
     private final NetworkInterface feed;
 
-    /** @param lagFile gets a line whenever it runs late */
     HeadEnd(Clips clips, Path lagFile) throws IOException {
-        this.lagFile = Files.writeString(lagFile, "");
+        this.lag = new HeadEndLag.Notes(lagFile);
         this.clips = clips;
         this.byRung = IntStream.range(0, clips.count())
                 .mapToObj(rung -> Clip.read(clips.fileOf(rung)))
@@ -69,16 +64,6 @@ final class HeadEnd {
         return startUs;
     }
 
-    /** The most that it ran behind between these times. */
-    static long worstLagUs(Path lagFile, long fromUs, long untilUs) throws IOException {
-        return Files.readAllLines(lagFile).stream()
-                .map(line -> Splitter.on(',').splitToList(line))
-                .filter(cells -> Long.parseLong(cells.get(0)) >= fromUs && Long.parseLong(cells.get(0)) <= untilUs)
-                .mapToLong(cells -> Long.parseLong(cells.get(1)))
-                .max()
-                .orElse(0);
-    }
-
     /** A viewer has entered (1) or left (-1) a group. Any thread may call it. */
     void count(ChannelConfig channel, int rung, int change) {
         demands.add(new Demand(channel, rung, change));
@@ -88,15 +73,11 @@ final class HeadEnd {
     void play() {
         try {
             PlayClock clock = new PlayClock();
-            long lastUs = nowUs();
             while (true) {
                 long beganUs = nowUs();
-                turn(clock.advanceTo(beganUs - startUs));
-                long lagUs = nowUs() - lastUs;
-                if (lagUs > NOTED_LAG_US) {
-                    Files.writeString(lagFile, beganUs + "," + lagUs + "\n", StandardOpenOption.APPEND);
-                }
-                lastUs = beganUs;
+                long playedUs = clock.advanceTo(beganUs - startUs);
+                turn(playedUs);
+                lag.add(beganUs, beganUs - startUs - playedUs);
                 LockSupport.parkNanos(TURN_NANOS);
             }
         } catch (IOException e) {

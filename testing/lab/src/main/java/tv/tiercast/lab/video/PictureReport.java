@@ -52,6 +52,7 @@ public final class PictureReport {
         if (untilUs + clips.keyFrameUs() >= startUs + judge.frames() * Clips.FRAME_US) {
             throw new OperationFailedException("the run took so long to start that its clips ended too soon");
         }
+        HeadEndLag lag = new HeadEndLag(network.headEndLagFile());
         Map<Integer, ScreenEvents> sites = replay(network, history, clips.keyFrameUs());
         Map<Long, byte[]> shown = recorded(network)
                 .parallel()
@@ -61,7 +62,7 @@ public final class PictureReport {
                         .byScreen
                         .get(viewer)),
                 Objects.requireNonNull(shown.get(viewer)),
-                channel -> startUs - clips.aheadUs(channel),
+                (channel, atUs) -> lag.dueUs(atUs) - startUs + clips.aheadUs(channel),
                 clips.keyFrameUs());
         for (long viewer : network.screens()) {
             int site = ViewerProfile.siteOf(viewer);
@@ -80,7 +81,7 @@ public final class PictureReport {
             boxStrips.add(damageTo.apply(box.id()).strip(fromUs, untilUs - clips.keyFrameUs()));
             addStrip("box", box, boxStrips.get(boxStrips.size() - 1));
         }
-        headEndLagUs = HeadEnd.worstLagUs(network.headEndLagFile(), fromUs, untilUs);
+        headEndLagUs = lag.worstUs(fromUs, untilUs);
         sites.forEach((site, events) -> events.cuts.forEach(cut -> timeCut(network, site, cut)));
     }
 

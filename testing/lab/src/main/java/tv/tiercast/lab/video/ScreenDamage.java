@@ -2,7 +2,6 @@ package tv.tiercast.lab.video;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import tv.tiercast.lab.video.ScreenEvents.Incident;
 import tv.tiercast.lab.video.ScreenEvents.Kind;
 
@@ -15,23 +14,25 @@ final class ScreenDamage {
 
     record Charge(Kind kind, double seconds) {}
 
+    /** How far into its clips a channel was at a time of the lab. */
+    interface Playout {
+        long positionUs(int channel, long atUs);
+    }
+
     final List<Charge> charges = new ArrayList<>();
     /** Damage that no incident explains. */
     double otherS;
 
     private final List<Incident> incidents;
     private final byte[] shown;
-    private final IntToLongFunction clipStartUs;
+    private final Playout playout;
     private final long spanUs;
 
-    /**
-     * @param clipStartUs when a channel sent its first frame
-     * @param keyFrameUs an incident answers for two of these, and half a second
-     */
-    ScreenDamage(List<Incident> incidents, byte[] shown, IntToLongFunction clipStartUs, long keyFrameUs) {
+    /** @param keyFrameUs an incident answers for two of these, and half a second */
+    ScreenDamage(List<Incident> incidents, byte[] shown, Playout playout, long keyFrameUs) {
         this.incidents = new ArrayList<>(incidents);
         this.shown = shown;
-        this.clipStartUs = clipStartUs;
+        this.playout = playout;
         this.spanUs = 2 * keyFrameUs + 500_000;
     }
 
@@ -97,6 +98,6 @@ final class ScreenDamage {
     }
 
     private int frameAt(int channel, long atUs) {
-        return (int) Math.max(0, (atUs - clipStartUs.applyAsLong(channel)) / Clips.FRAME_US);
+        return (int) Math.max(0, playout.positionUs(channel, atUs) / Clips.FRAME_US);
     }
 }

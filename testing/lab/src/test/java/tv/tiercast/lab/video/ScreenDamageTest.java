@@ -73,7 +73,7 @@ class ScreenDamageTest {
     }
 
     private ScreenDamage screen(long viewer) {
-        return new ScreenDamage(events.byScreen.get(viewer), shown, channel -> 0, S);
+        return new ScreenDamage(events.byScreen.get(viewer), shown, (channel, atUs) -> atUs, S);
     }
 
     private void damage(int fromFrame, int untilFrame) {
