@@ -13,3 +13,13 @@
 **Test.** `PlayClockTest`. It came with the class, so the runs above are the ones that were seen failing.
 
 **Cost.** After a stall the streams stay late for eight times its length.
+
+## It came back as a restart's damage
+
+On a machine with three times as much work as cores, a restart was charged 3.6 s and no cut was charged anything. That looked like a bridge that stops three seconds after its forwarder, but a forwarder that was down for 8 s cost no frame.
+
+**Cause.** A head-end that gets a turn less often than every 10 ms falls ever further behind, by seconds. The report still dated each frame by the lab's clock. A cut's damage so seemed to come before the cut, and the frames that were never sent counted against the last restart. The figure for the lag gave only the longest turn, 172 ms.
+
+**Fix.** `HeadEndLag` notes how far behind it is, and the report dates frames by that. The figure is now that lag.
+
+**Proof.** The demo was played with the head-end paused for 40 ms in every 70, which left it 17.6 s behind. The old report charged a restart 6.6 s and a cut's move 0 s. The new one charged 0 s and 1.0 s. `HeadEndLagTest` has the arithmetic.
