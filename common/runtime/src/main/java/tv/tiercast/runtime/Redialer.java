@@ -2,7 +2,6 @@ package tv.tiercast.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,13 +20,29 @@ public final class Redialer {
     /** The waits after a link has closed and a quick first dial has failed. Each is shortened by up to {@code jitter} of it. */
     public record BackOff(long firstMs, long longestMs, double jitter) {}
 
+    /** What a caller knows of its peer. */
+    public interface Advice {
+        /** A peer that has thousands of callers needs longer waits. */
+        default BackOff backOff() {
+            return FOR_FEW_CALLERS;
+        }
+
+        /** Whether another link shows it to be in reach. Silence then means that it is behind, which a new link makes worse. */
+        default boolean isInReach() {
+            return false;
+        }
+    }
+
+    /** A link to a peer that is in reach may be silent so many times as long. */
+    private static final int SILENCES_IN_REACH = 5;
+
     private static final BackOff FOR_FEW_CALLERS = new BackOff(2 * FIRST_RETRY_MS, 250, 0);
 
     private final Network network;
     private final Address address;
     private final Loop loop;
     private final LinkHandler handler;
-    private final Supplier<BackOff> backOff;
+    private final Advice advice;
     private final Loop.Timer silenceTimer;
     private @Nullable Link link;
 
@@ -41,18 +56,17 @@ public final class Redialer {
     private boolean closed;
 
     public Redialer(Network network, Address address, Loop loop, long silenceMs, LinkHandler handler) {
-        this(network, address, loop, silenceMs, () -> FOR_FEW_CALLERS, handler);
+        this(network, address, loop, silenceMs, new Advice() {}, handler);
     }
 
-    /** For a peer that has thousands of callers, which must back off further. */
     public Redialer(
             Network network,
             Address address,
             Loop loop,
             long silenceMs,
-            Supplier<BackOff> backOff,
+            Advice advice,
             LinkHandler handler) {
-        this.backOff = backOff;
+        this.advice = advice;
         this.network = network;
         this.address = address;
         this.loop = loop;
@@ -60,7 +74,7 @@ public final class Redialer {
         // Silence is counted in checks, not by the clock, so that our own pause closes no link.
         int checks = 4;
         this.silenceTimer = loop.every(Math.max(1, silenceMs / checks), MILLISECONDS, () -> {
-            if (link != null && ++silentChecks > checks) {
+            if (link != null && ++silentChecks > (advice.isInReach() ? SILENCES_IN_REACH * checks : checks)) {
                 link.abort();
             }
         });
@@ -95,7 +109,7 @@ public final class Redialer {
 
     private void retry() {
         dialling = true;
-        BackOff waits = backOff.get();
+        BackOff waits = advice.backOff();
         retryMs = Math.min(waits.longestMs, retryMs);
         loop.schedule(Jitter.shorten(retryMs, waits.jitter, loop.nowNanos()), MILLISECONDS, this::dial);
         retryMs = Math.max(waits.firstMs, 2 * retryMs);

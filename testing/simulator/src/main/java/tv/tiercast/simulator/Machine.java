@@ -31,6 +31,8 @@ public final class Machine {
     private long wallOffsetMs;
     private long hiccupNanos = 500_000;
     private long taskNanos;
+    private String starvedPrefix = "";
+    private long starvedNanos;
     private long delayNanos;
     private long jitterNanos;
 
@@ -179,6 +181,12 @@ public final class Machine {
         hiccupNanos = longest.toNanos();
     }
 
+    /** The loops whose names begin so wait up to this long for a core, each time that they wake. */
+    public void starveLoops(String namePrefix, Duration longestWait) {
+        starvedPrefix = namePrefix;
+        starvedNanos = longestWait.toNanos();
+    }
+
     /** Makes the task that calls it take so much longer. */
     public void spend(Duration time) {
         world.timeline().block(requireNonNull(process), time.toNanos());
@@ -218,6 +226,14 @@ public final class Machine {
 
     long taskNanos() {
         return taskNanos;
+    }
+
+    boolean starves(String loop) {
+        return starvedNanos > 0 && loop.startsWith(starvedPrefix);
+    }
+
+    long drawWaitForCoreNanos(String loop) {
+        return starves(loop) ? random.nextLong(starvedNanos) : 0;
     }
 
     long hiccupNanos() {

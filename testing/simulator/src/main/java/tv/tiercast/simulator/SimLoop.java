@@ -56,7 +56,7 @@ final class SimLoop implements Loop {
 
     /** Hands over an event from outside the process. It runs at once if the loop is idle. */
     void deliver(Object source, Runnable task) {
-        if (!waking && process.isAwake() && busyUntilNanos <= timeline.nowNanos()) {
+        if (!waking && process.isAwake() && busyUntilNanos <= timeline.nowNanos() && !process.machine().starves(name)) {
             run(task);
         } else {
             enqueue(source, task);
@@ -66,7 +66,7 @@ final class SimLoop implements Loop {
     void enqueue(Object source, Runnable task) {
         if (process.isAlive()) {
             ready.add(new Ready(source, task));
-            wakeSoon();
+            wakeSoon(false);
         }
     }
 
@@ -74,10 +74,12 @@ final class SimLoop implements Loop {
         return ready.size();
     }
 
-    private void wakeSoon() {
+    /** @param inSpell it has a core, and keeps that while it has work */
+    private void wakeSoon(boolean inSpell) {
         if (!waking) {
             waking = true;
-            timeline.at(Math.max(busyUntilNanos, timeline.nowNanos() + process.jitterNanos()), wake);
+            long waitNanos = process.jitterNanos() + (inSpell ? 0 : process.machine().drawWaitForCoreNanos(name));
+            timeline.at(Math.max(busyUntilNanos, timeline.nowNanos() + waitNanos), wake);
         }
     }
 
@@ -91,7 +93,7 @@ final class SimLoop implements Loop {
         }
         waking = false;
         if (!ready.isEmpty()) {
-            wakeSoon();
+            wakeSoon(true);
         }
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.replication.mesh;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -26,6 +27,9 @@ final class FailureDetector {
     private static final int FRAMES_COUNT_TICKS = 250 / TICK_MS;
 
     private final Map<Integer, Peer> peers = new ConcurrentSkipListMap<>();
+    /** They outlast a link, since one that is replaced under load has not become any quicker. */
+    private final Map<Integer, RecentSilences> silencesByPeer = new HashMap<>();
+
     private final Runnable onChange;
     private volatile long ticks;
     private long urgentUntilTick;
@@ -36,7 +40,11 @@ final class FailureDetector {
         volatile long spokeAtTick;
         volatile long inTouchAtTick;
         boolean deaf;
-        final RecentSilences silences = new RecentSilences();
+        final RecentSilences silences;
+
+        Peer(RecentSilences silences) {
+            this.silences = silences;
+        }
 
         void wasInTouchAt(long tick) {
             if (tick > inTouchAtTick) {
@@ -61,8 +69,13 @@ final class FailureDetector {
         return List.copyOf(peers.keySet());
     }
 
+    /** A new process has earned nothing. */
+    void onStarted(int id) {
+        silencesByPeer.remove(id);
+    }
+
     void onPulseOpened(int id) {
-        Peer peer = new Peer();
+        Peer peer = new Peer(silencesByPeer.computeIfAbsent(id, unused -> new RecentSilences()));
         peer.heardAtTick = ticks;
         peer.inTouchAtTick = ticks;
         peers.put(id, peer);

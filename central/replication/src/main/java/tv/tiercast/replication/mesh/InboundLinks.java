@@ -142,6 +142,7 @@ final class InboundLinks implements LinkHandler {
             dropOlderLinks(caller);
             handler.onReconnected(caller.getFrom());
             if (!Objects.equals(incarnations.put(caller.getFrom(), caller.getIncarnation()), caller.getIncarnation())) {
+                detector.onStarted(caller.getFrom());
                 onStarted.accept(caller.getFrom());
             }
         }

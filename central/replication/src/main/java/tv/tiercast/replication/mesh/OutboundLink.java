@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,8 +44,14 @@ final class OutboundLink implements LinkHandler {
         this.onNotice = onNotice;
     }
 
-    OutboundLink start(Network network) {
-        loop.execute(() -> redialer = new Redialer(network, address, loop, SILENCE_MS, this));
+    OutboundLink start(Network network, BooleanSupplier hasPulse) {
+        Redialer.Advice advice = new Redialer.Advice() {
+@Override
+public boolean isInReach() {
+return hasPulse.getAsBoolean();
+}
+};
+        loop.execute(() -> redialer = new Redialer(network, address, loop, SILENCE_MS, advice, this));
         return this;
     }
 

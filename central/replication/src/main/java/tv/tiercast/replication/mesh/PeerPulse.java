@@ -17,6 +17,11 @@ public record PeerPulse(long silentMs, long earnedMs) {
         return silentMs > DOUBT_MS;
     }
 
+    /** Whether it is no later than must be expected. */
+    boolean isUsual() {
+        return silentMs <= Math.max(DOUBT_MS, earnedMs);
+    }
+
     public boolean isOverloaded() {
         return earnedMs > OVERLOADED_MS;
     }

@@ -9,6 +9,10 @@ final class FollowerProgress {
     private static final long IN_TOUCH_MS = 500;
     private static final long ANSWER_MS = 1_000;
     private static final long PROBE_GAP_MS = 100;
+
+    /** A handover to a follower whose writes take so long would stall the shard. */
+    private static final long TOO_SLOW_MS = 80;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final ReplicaContext shard;
@@ -20,6 +24,7 @@ final class FollowerProgress {
     private long durableIndex;
     private long writeMs;
     private long loadingAtMs = -NEVER / 2;
+    private long slowAtMs = -NEVER / 2;
     private boolean served;
     private boolean cold;
     private boolean lacksClients;
@@ -45,6 +50,11 @@ final class FollowerProgress {
         return writeMs;
     }
 
+    /** Whether no write has been too slow in so long. */
+    boolean hasBeenQuick(long forMs) {
+        return writeMs < TOO_SLOW_MS && shard.nowMs() - slowAtMs >= forMs;
+    }
+
     /** The part of that which the network does not explain. */
     long syncMs() {
         return writeMs - shard.host.measurements().roundTripUs(shard.self(), id).orElse(0) / 1_000;
@@ -68,9 +78,9 @@ final class FollowerProgress {
         return cold;
     }
 
-    /** A leader resigns once no majority may. */
+    /** A leader resigns once no majority may. One with a pulse is only behind, and another election would put it further behind. */
     boolean mayStillAnswer() {
-        return silentMs() < answerMs();
+        return silentMs() < (shard.host.isUp(id) ? ReplicaContext.LONGEST_LAG_MS : answerMs());
     }
 
     private long answerMs() {
@@ -131,6 +141,7 @@ final class FollowerProgress {
         heardMs = shard.nowMs();
         long latestMs = shard.loop.nowMs() - ack.getBeatSentMs() + ack.getSyncUs() / 1_000;
         writeMs = Math.max(latestMs, writeMs * 3 / 4);
+        slowAtMs = writeMs >= TOO_SLOW_MS ? heardMs : slowAtMs;
         loadingAtMs = ack.getLoading() ? heardMs : loadingAtMs;
         served = ack.getServed();
         loading = ack.getLoading();

@@ -29,10 +29,9 @@ final class LeadershipTransfer {
     private static final long RETRY_MS = 500;
     private static final long JUST_ELECTED_MS = 200;
 
-    /** An heir is quick enough below the first; above the second a handover would stall the shard. */
+    /** A disk is quick enough below this. */
     private static final long QUICK_MS = 20;
 
-    private static final long TOO_SLOW_MS = 80;
 
     private final ReplicaContext shard;
     private final Map<Integer, FollowerProgress> followers;
@@ -87,7 +86,7 @@ final class LeadershipTransfer {
         return candidates(waitMs)
                 .filter(id -> shard.rank(id) < shard.rank(shard.self())
                         && follower(id).healthyMs() >= waitMs
-                        && (mustLeave || (isWarm(follower(id), waitMs) && isQuick(id))))
+                        && (mustLeave || (isWarm(follower(id), waitMs) && isQuick(id, waitMs))))
                 .min(Comparator.comparing(shard.slowness::isSlow).thenComparing(shard::rank));
     }
 
@@ -98,7 +97,7 @@ final class LeadershipTransfer {
             return Optional.empty();
         }
         return candidates(0)
-                .filter(id -> !follower(id).isLoading() && (behind || (mayLead(id) && isQuick(id))))
+                .filter(id -> !follower(id).isLoading() && (behind || (mayLead(id) && isQuick(id, 0))))
                 .min(Comparator.comparing(shard::rank));
     }
 
@@ -149,8 +148,8 @@ final class LeadershipTransfer {
     }
 
     /** A node with a slow disk or link is better left a follower, where the other one hides it. */
-    private boolean isQuick(int id) {
-        return follower(id).writeMs() < TOO_SLOW_MS
+    private boolean isQuick(int id, long forMs) {
+        return follower(id).hasBeenQuick(forMs)
                 && hasQuickDisk(id)
                 && !shard.host.pulseOf(id).isOverloaded()
                 && shard.slowness.isProven(id);

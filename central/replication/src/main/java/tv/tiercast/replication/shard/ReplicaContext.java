@@ -12,6 +12,11 @@ import tv.tiercast.storage.DiskWatch;
 /** What the parts of one replica share. */
 final class ReplicaContext {
     static final int TICK_MS = 20;
+    /** How far behind its pulse a replica may be, before it is taken for stuck even though no majority is left without it. */
+    static final long LONGEST_LAG_MS = 10_000;
+
+    private static final long STALL_MS = 200;
+    private static final long AFTER_STALL_MS = 2_000;
     private static final long COLD_MS = 20_000;
     private static final long FRESH_MS = 10_000;
     private static final long LONGEST_LISTEN_MS = 250;
@@ -27,6 +32,7 @@ final class ReplicaContext {
     private long nowMs;
     private long listenedMs;
     private long tickedAtMs;
+    private long stalledAtMs = -AFTER_STALL_MS;
 
     ReplicaContext(
             int number, Loop loop, ReplicaHost host, RaftCore raft, Loader loader, DiskWatch disk, boolean hadState) {
@@ -56,6 +62,7 @@ final class ReplicaContext {
     void tick() {
         long clockMs = loop.nowMs();
         listenedMs += Math.min(LONGEST_LISTEN_MS, clockMs - tickedAtMs);
+        stalledAtMs = clockMs - tickedAtMs > STALL_MS ? nowMs : stalledAtMs;
         tickedAtMs = clockMs;
         nowMs += TICK_MS;
         slowness.tick();
@@ -73,6 +80,11 @@ final class ReplicaContext {
     /** Whether it is so cold that even another cold replica would lead better, since its sites are still shaking hands. */
     boolean isFresh() {
         return hadState && nowMs < FRESH_MS;
+    }
+
+    /** Whether its loop has lately stood still, as on a machine that is short of CPU. */
+    boolean hasJustStalled() {
+        return loop.nowMs() - tickedAtMs > STALL_MS || nowMs - stalledAtMs < AFTER_STALL_MS;
     }
 
     /** Whether a member has just failed, so that every vote and commit waits for this follower. */

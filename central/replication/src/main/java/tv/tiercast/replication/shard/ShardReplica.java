@@ -332,7 +332,7 @@ public final class ShardReplica implements Replica {
         if (succession.mayVoteFor(candidate)) {
             raft.receive(from, message);
             if (raft.hasVotedFor(from)) {
-                succession.onVoted();
+                succession.onVoted(from);
             }
         }
     }
@@ -363,7 +363,7 @@ public final class ShardReplica implements Replica {
 
     private void stand() {
         raft.stand();
-        succession.onVoted();
+        succession.onVoted(shard.self());
         int term = raft.term();
         afterSync(() -> {
             durableCandidacy = term;

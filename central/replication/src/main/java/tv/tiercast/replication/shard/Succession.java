@@ -37,6 +37,8 @@ final class Succession {
     private boolean lossAccepted;
 
     private int lastLeader = Replica.NOBODY;
+    /** The candidate that has this replica's vote, until that or another is known to lead. */
+    private int backed = Replica.NOBODY;
 
     private record Report(int term, Vacancy vacancy, long atMs) {}
 
@@ -85,11 +87,13 @@ final class Succession {
 
     void onLeaderAlive(int leader) {
         lastLeader = leader;
+        backed = Replica.NOBODY;
         winnableSinceMs = NEVER;
     }
 
     /** Gives the election of this term its time, which starts when the disk has done its part. */
-    void onVoted() {
+    void onVoted(int candidate) {
+        backed = candidate;
         int term = shard.raft.term();
         quietTerm = term;
         quietUntilMs = NEVER;
@@ -111,15 +115,24 @@ final class Succession {
         }
         report();
         List<Integer> voters = shard.raft.members().getVotersList();
-        if (!canStand() || !isWinnable(voters)) {
+        if (!canStand() || !isWinnable(voters, Replica.NOBODY)) {
             winnableSinceMs = NEVER;
             return false;
         }
         winnableSinceMs = Math.min(winnableSinceMs, shard.nowMs());
-        // A better candidate may be unable to win, so nobody defers for ever.
-        return voters.stream().noneMatch(this::isBetter)
-                || shard.nowMs() - winnableSinceMs
-                        > DEFER_MS + voteSyncMs() + DEFER_PER_RANK_MS * shard.rank(shard.self());
+        return voters.stream()
+                .filter(this::isBetter)
+                .allMatch(better -> shard.nowMs() - winnableSinceMs > deferMs(better, voters));
+    }
+
+    /**
+     * A better candidate may be unable to win, so nobody defers for ever. But one whose vote is needed stands as soon as it could
+     * have voted, and to stand against it only splits the vote.
+     */
+    private long deferMs(int better, List<Integer> voters) {
+        return (isWinnable(voters, better) ? DEFER_MS : ReplicaContext.LONGEST_LAG_MS)
+                + voteSyncMs()
+                + DEFER_PER_RANK_MS * shard.rank(shard.self());
     }
 
     /** A vote may wait for the sync that is under way, and then for its own. */
@@ -145,9 +158,10 @@ final class Succession {
         Vacancy vacancy = Vacancy.newBuilder()
                 .setLast(last)
                 .setDemanded(demanded)
-                .setCanStand(canStand() && isMajorityUp(voter -> true))
+                .setCanStand(canStand() && isMajorityUp(voter -> true) && !awaits(backed))
                 .setReluctant(shard.loader.isLoading()
                         || shard.isCold()
+                        || shard.hasJustStalled()
                         || lastLeader == Replica.NOBODY
                         || shard.slowness.isSlow(shard.self()))
                 .setLoading(shard.loader.isLoading())
@@ -168,17 +182,31 @@ final class Succession {
                 shard.raft.members().getVotersList(), voter -> among.test(voter) && shard.host.isUp(voter));
     }
 
-    private boolean isWinnable(List<Integer> voters) {
+    private boolean isWinnable(List<Integer> voters, int without) {
         return shard.isQuorum(voters, voter -> {
             Report report = reports.get(voter);
             return voter == shard.self()
                     || (report != null
+                            && voter != without
                             && !Positions.isBehind(
                                     shard.raft.last(), report.vacancy().getDemanded()));
         });
     }
 
+    /** Whether that candidate may only be waiting for this replica's vote to arrive. If the vote is lost, it stands again. */
+    private boolean awaits(int candidate) {
+        Report report = reports.get(candidate);
+        return candidate == backed
+                && candidate != shard.self()
+                && candidate != Replica.NOBODY
+                && shard.raft.hasVotedFor(candidate)
+                && (report == null ? shard.host.isUp(candidate) : report.vacancy().getCanStand());
+    }
+
     private boolean isBetter(int voter) {
+        if (awaits(voter)) {
+            return true;
+        }
         int ranks = Integer.compare(shard.rank(voter), shard.rank(shard.self()));
         boolean isAhead = ranks < 0 || (ranks == 0 && voter < shard.self());
         Report report = reports.get(voter);

@@ -31,6 +31,19 @@ class FailureDetectorTest {
     }
 
     @Test
+    void earnedPatienceOutlastsALinkButNotAProcess() {
+        detector.onPulseOpened(1);
+        comeBackAfter(60, 60, 60);
+        detector.onPulseClosed(1);
+        detector.onPulseOpened(1);
+        assertThat(msUntilDown()).isEqualTo(205);
+
+        detector.onStarted(1);
+        detector.onPulseOpened(1);
+        assertThat(msUntilDown()).isEqualTo(105);
+    }
+
+    @Test
     void urgentWorkTakesNoPatienceFromAPeerThatKeepsStalling() {
         detector.onPulseOpened(1);
         comeBackAfter(60, 60, 60);

@@ -376,7 +376,12 @@ public final class Controllers {
                         routes.apply(address),
                         loop,
                         SiteProtocol.DEAD_LINK_MS,
-                        () -> listener.onlyStandsBy() ? STANDBYS_REDIALS : OWNERS_REDIALS,
+                        new Redialer.Advice() {
+                            @Override
+                            public BackOff backOff() {
+                                return listener.onlyStandsBy() ? STANDBYS_REDIALS : OWNERS_REDIALS;
+                            }
+                        },
                         network.paced(link)));
         return link;
     }
