@@ -128,7 +128,6 @@ class ContinuityTest {
         cluster.controllers.get(follower).kill();
         agent.request(41, 1);
         cluster.await("a join", () -> agent.ledger.contains(41));
-        cluster.run(20); // the query would race with the agent's word that it has delivered the join
         assertThat(cluster.ledger(3, 0).size()).isEqualTo(41);
     }
 }

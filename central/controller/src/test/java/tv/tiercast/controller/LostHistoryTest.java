@@ -72,7 +72,6 @@ class LostHistoryTest {
         next.ledger = new Ledger(agent.ledger);
         next.tableUnread = false;
         cluster.await("the new owner", next::owns);
-        cluster.run(20); // the query would race with the agent's word that it has delivered the opening
         assertThat(cluster.ledger(0, 0).size()).isEqualTo(11);
         assertThat(isUnreported()).isFalse();
     }
@@ -108,7 +107,10 @@ class LostHistoryTest {
 
         away.heal();
         cluster.await("the budget", () -> agent.ledger.budgetKbps() == 700_000);
-        cluster.run(20); // the query would race with the agent's word that it has delivered the opening
+        // Replicas learn of a delivery only from the owner's next word, but the opening must be stored already.
+        assertThat(cluster.<Integer>read(
+                        0, 0, site -> TestCluster.rebuilt(site).end().size()))
+                .isEqualTo(11);
         assertThat(cluster.ledger(0, 0).size()).isEqualTo(11);
     }
 

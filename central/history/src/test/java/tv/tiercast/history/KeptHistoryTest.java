@@ -376,7 +376,7 @@ class KeptHistoryTest {
         Ledger ledger = new Ledger(0);
         OneSiteShard shard = new OneSiteShard(Lineup.builtIn(), ledger, true, false, null);
         SiteRecord.Builder idle = SiteRecord.newBuilder();
-        IntStream.range(1 << 30, (1 << 30) + 200_000)
+        LongStream.range(1L << 56, (1L << 56) + 2 * Ledger.MAX_VIEWERS) // the most rows that a record may have
                 .forEach(viewer -> idle.addChangesBuilder().setViewer(viewer).setGone(true));
         for (int second = -2; second < 90; second++) {
             if (second > 60) {

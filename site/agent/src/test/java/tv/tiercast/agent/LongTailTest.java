@@ -2,11 +2,14 @@ package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.viewer.Answer;
 
 /** Ten requests are unanswered, and came 3 ms apart. */
@@ -21,7 +24,16 @@ class LongTailTest extends SiteThatPlans {
         }
 
         assertThat(askers).allMatch(asker -> asker.settled.getOutcome() == Answer.Outcome.ADMITTED);
-        assertThat(controllers.appends).as("in 5 s, with five new leaders").hasSizeLessThan(40);
+        List<SiteAppend> withSteps = controllers.appends.stream()
+                .filter(append -> append.getStepsCount() > 0)
+                .toList();
+        assertThat(withSteps).allMatch(append -> append.getSerializedSize() < 1_200, "fits a datagram");
+        assertThat(withSteps.size()
+                        - Set.copyOf(Lists.transform(withSteps, SiteAppend::getStepsList))
+                                .size())
+                .as("repeats in 4 s, under five leaders")
+                .isLessThanOrEqualTo(20);
+        assertThat(controllers.appends).hasSizeLessThan(40);
     }
 
     @Test

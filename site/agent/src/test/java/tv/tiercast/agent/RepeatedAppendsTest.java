@@ -30,6 +30,17 @@ class RepeatedAppendsTest extends SiteThatPlans {
     }
 
     @Test
+    void leadersThatChangeAgainAndAgainGetAtMostOneCopyEach() {
+        controllers.appends.clear();
+        for (int i = 0; i < 10; i++) {
+            controllers.term++;
+            rig.run(200);
+        }
+
+        assertThat(controllers.appends).hasSizeBetween(1, 10);
+    }
+
+    @Test
     void aLargeOneGetsNoCopyBehindAnUnreadOneHoweverOftenTheLeaderChanges() {
         growTailPastADatagram();
 

@@ -26,7 +26,7 @@ class HearingTest implements ForwarderLink.Listener {
         assertThat(hearing.isCutOff()).isTrue();
         assertThat(hearing.inTouch()).isTrue();
 
-        for (int tick = 0; tick < 30; tick++) {
+        for (int tick = 0; tick < 15; tick++) {
             lookAfter(10);
         }
         assertThat(hearing.inTouch()).isFalse();

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -17,6 +19,7 @@ import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.lab.summary.Summary;
 import tv.tiercast.protocol.site.AgentFrame;
+import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork.DatagramFaults;
 import tv.tiercast.simulator.World;
@@ -98,8 +101,16 @@ class BlockedDatagramsTest {
 
     @Test
     void anOwnerThatOnlyDatagramsReachIsReplaced() {
+        List<Long> standbysAppendsMs = new ArrayList<>();
         JsonNode summary = play(ZAPPING, world -> {
-            long untilMs = world.nowMs() + 11_000;
+            long blockedMs = world.nowMs();
+            long untilMs = blockedMs + 11_000;
+            world.network().tapFrames((from, to, frame) -> {
+                if (isDownwards(to, from) && !from.name().equals("agent-0") && appendsToSiteZero(frame)) {
+                    standbysAppendsMs.add(world.nowMs() - blockedMs);
+                }
+                return frame;
+            });
             world.network()
                     .tapLinks((from, to, frame) -> world.nowMs() < untilMs
                                     && ((from.name().equals("agent-0") && isController(to))
@@ -109,6 +120,21 @@ class BlockedDatagramsTest {
         });
 
         assertThat(summary.at("/failovers/agent_takeovers").asInt()).isEqualTo(1);
+        assertThat(standbysAppendsMs.get(0))
+                .as("until the standby opens the site")
+                .isLessThanOrEqualTo(5_000);
+    }
+
+    private static boolean appendsToSiteZero(byte[] frame) {
+        return messagesOf(frame).stream().anyMatch(message -> message.hasAppend() && message.getSite() == 0);
+    }
+
+    private static List<FromSite> messagesOf(byte[] frame) {
+        try {
+            return AgentFrame.parseFrom(frame).getMessagesList();
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
     }
 
     private void assertServedByTheLink(JsonNode summary) {
@@ -130,17 +156,13 @@ class BlockedDatagramsTest {
     }
 
     private byte[] noteConcerns(Machine from, Machine to, byte[] frame) {
-        try {
-            if (isDownwards(to, from)) {
-                AgentFrame.parseFrom(frame).getMessagesList().stream()
-                        .flatMap(message -> message.getSummary().getVitalsList().stream())
-                        .flatMap(vitals -> vitals.getConcernsList().stream())
-                        .forEach(concern -> concerns.add(concern.getName()));
-            }
-            return frame;
-        } catch (InvalidProtocolBufferException e) {
-            throw new AssertionError(e);
+        if (isDownwards(to, from)) {
+            messagesOf(frame).stream()
+                    .flatMap(message -> message.getSummary().getVitalsList().stream())
+                    .flatMap(vitals -> vitals.getConcernsList().stream())
+                    .forEach(concern -> concerns.add(concern.getName()));
         }
+        return frame;
     }
 
     private static boolean isDownwards(Machine from, Machine to) {

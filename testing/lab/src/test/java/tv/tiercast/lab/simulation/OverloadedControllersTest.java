@@ -94,27 +94,28 @@ class OverloadedControllersTest {
     }
 
     @Test
-    void requestsThatWaitOverFiveSecondsWhileLeadersChangeLowerNobodyOutOfTurn() {
+    void requestsThatWaitOverTenSecondsWhileLeadersChangeLowerNobodyOutOfTurn() {
         SimulatedRun run = SimulatedRun.of(2, LONG_SHORTAGE.replace("duration_s: 36", "duration_s: 45") + """
                   - {at_s: 11, do: degrade, node: all-controllers, cpu_share: 0.05, fsync_ms: 800, for_s: 24}
                   - {at_s: 14, do: pause, node: leader-of-site-0, for_s: 1, every_s: 3, times: 6}
                 """);
 
-        assertThat(run.figure("/tune_ms/max")).isGreaterThan(5_000);
+        assertThat(run.figure("/tune_ms/max")).isGreaterThan(10_000);
         assertThat(run.findingsWithoutAllowances()).isEmpty();
     }
 
-    @Test
-    void norDoRequestsThatWaitOverTenSeconds() {
-        SimulatedRun run = SimulatedRun.of(2, LONG_SHORTAGE.replace("duration_s: 36", "duration_s: 45") + """
+    /** Storing outlasts every report here, so a raise must wait. Its room must still go to nobody else. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 4})
+    void norDoTheyIfRaisesMustWaitToo(long seed) {
+        SimulatedRun run = SimulatedRun.of(seed, LONG_SHORTAGE.replace("duration_s: 36", "duration_s: 45") + """
                   - {at_s: 11, do: degrade, node: all-controllers, cpu_share: 0.05, fsync_ms: 1200, for_s: 24}
                   - {at_s: 14, do: pause, node: leader-of-site-0, for_s: 2, every_s: 3, times: 6}
                 """);
 
         assertThat(run.figure("/tune_ms/max")).isGreaterThan(10_000);
         assertThat(run.findingsWithoutAllowances())
-                .as("a raise waits that long too, but nothing else may happen")
-                .allMatch(finding -> finding.contains("it was left at"));
+                .allMatch(finding -> finding.matches(".* though it could have had \\d+ for \\d+ ms, .*"));
     }
 
     private static void assertNoFailover(SimulatedRun run) {
