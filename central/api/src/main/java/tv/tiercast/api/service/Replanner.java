@@ -1,5 +1,7 @@
 package tv.tiercast.api.service;
 
+import static tv.tiercast.api.service.FleetTotals.sum;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,7 +12,6 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import tv.tiercast.api.model.Impact;
 import tv.tiercast.api.model.SiteImpact;
@@ -223,9 +224,5 @@ public final class Replanner {
                     .setParked(sum(done, site -> site.parked(rank)));
         }
         return impact;
-    }
-
-    private static <T> long sum(List<T> items, ToLongFunction<T> figure) {
-        return items.stream().mapToLong(figure).sum();
     }
 }

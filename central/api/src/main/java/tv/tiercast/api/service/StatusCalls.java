@@ -1,12 +1,13 @@
 package tv.tiercast.api.service;
 
+import static tv.tiercast.api.service.FleetTotals.sum;
+
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import tv.tiercast.api.model.ControllerStatus;
 import tv.tiercast.api.model.Health;
@@ -172,9 +173,5 @@ public final class StatusCalls {
                 .setCommittedKbps(sum(sites, SiteSummary::getCommittedKbps))
                 .setSentKbps(sum(sites, SiteSummary::getSentKbps))
                 .build();
-    }
-
-    private static long sum(List<SiteSummary> sites, ToLongFunction<SiteSummary> figure) {
-        return sites.stream().mapToLong(figure).sum();
     }
 }
