@@ -1,14 +1,9 @@
 #!/usr/bin/env python3
-"""A reserved tier is joined upstream with no viewer, gives way to a cut, and is left on time while the site is cut off.
-
-With --old-forwarder LAUNCHER, the forwarder is that of 0.5.0. It joins nothing ahead, but the room must be kept all the same."""
-import sys
-
+"""A reserved tier is joined upstream with no viewer, gives way to a cut, and is left on time while the site is cut off."""
 from rig.cluster import group
 from rig.multicast import bridged, padding, play
-from rig.script import LAUNCHER, main, now, sh, tiercast, within
+from rig.script import main, now, sh, tiercast, within
 
-OLD = sys.argv[sys.argv.index("--old-forwarder") + 1] if "--old-forwarder" in sys.argv else ""
 LOW, HIGH, OTHER = group(1, 1), group(1, 2), group(2, 1)
 RULE_S = 35
 
@@ -20,14 +15,13 @@ def joined() -> set[str]:
 
 def case() -> tuple[bool, str]:
     cluster = bridged(lines=3, channels=3)
-    cluster.launchers["f0"] = [OLD or LAUNCHER]
     cluster.up().budget(2200)
     # A site joins the other tiers of a silent channel too, to hear whether they are alive.
     play(padding(LOW, 500), padding(HIGH, 1100), padding(OTHER, 500))
     faults = []
 
     def expect(when: str, watched: set[str], reserved: set[str], seconds: float = 10) -> None:
-        if not within(seconds, lambda: joined() == (watched if OLD else watched | reserved)):
+        if not within(seconds, lambda: joined() == watched | reserved):
             faults.append(f"{when} the uplink has {sorted(joined())}")
 
     tiercast("channel", 1, "--priority", "critical", "--reserve", 1100, "--for", f"{RULE_S}s")

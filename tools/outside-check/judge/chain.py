@@ -13,19 +13,12 @@ BIND_S = 5
 
 
 def records_follow_what_was_delivered(e: Evidence) -> Iterator[str | None]:
-    """The versions between a record and its parent are void, and change nothing.
-
-    A forwarder of 0.5.0, which only an upgrade has, gets the first of them in an install of its own.
-    """
+    """The versions between a record and its parent are void, and change nothing."""
     for state in _installs(e):
         steps, last_step = _steps(state), state.before
-        if last_step.follows and last_step.decisions and not _steps(last_step) and not last_step.fallback:
-            last_step = last_step.before
         before = [last_step.version, *(step["version"] for step in steps)]
         wrong = [step["version"] for step, last in zip(steps, before) if "changes" in step and step["parent"] != last]
-        skips_one = not steps and (state.version, state.budget) == (last_step.version + 1, last_step.budget)
-        ends = (skips_one and bool(e.all("upgrade"))) or state.version == before[-1]
-        yield unless(not wrong and ends, lambda: f"{state} after {state.before}: {wrong}")
+        yield unless(not wrong and state.version == before[-1], lambda: f"{state} after {state.before}: {wrong}")
 
 
 def nobody_hears_of_a_void_version(e: Evidence) -> Iterator[str | None]:

@@ -257,7 +257,7 @@ final class TestAgent extends LinkedAgent implements SiteWorld {
         }
         Install install = call.getInstall();
         ledger = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : ledger;
-        ledger.applyAll(install.getRecordsList());
+        ledger.applyInstalled(install.getRecordsList());
         records.addAll(install.getRecordsList());
         return ForwarderEvent.newBuilder().setInstalled(Installed.newBuilder().setVersion(ledger.version()));
     }

@@ -365,8 +365,7 @@ public final class SiteSteward {
                 .setKnownVersion(Math.max(knownVersion, delivered.version()))
                 .setKnownRevision(
                         Math.max(parts.limits().revision(), delivered.budget().getRevision()))
-                // A forwarder of 0.5.0 keeps no tickets' terms, so those must come from the log.
-                .setWholeTableEpoch(copy.isOfOldForwarder() ? 0 : copy.wholeEpoch())
+                .setWholeTableEpoch(copy.wholeEpoch())
                 .build());
     }
 

@@ -54,8 +54,6 @@ final class TableCopy {
     private int reads;
     private boolean refilled;
     private int maxFallbackRecords;
-    private boolean readsCohorts;
-    private boolean readsCohortRecords;
     private boolean mayLackFallback;
 
     private Trust trust = Trust.NONE;
@@ -165,16 +163,8 @@ final class TableCopy {
         return mayLackFallback;
     }
 
-    /** Whether the forwarder runs 0.5.0, which reads no rules for cohorts in a record. */
-    boolean isOfOldForwarder() {
-        return !readsCohortRecords;
-    }
-
     /** Why the forwarder would take no further record in a fallback. */
     FallbackObstacle obstacleToFallback() {
-        if (maxFallbackRecords == 0) {
-            return FallbackObstacle.OLD_RELEASE;
-        }
         // A disk that is lost may have delivered that install, whose numbers a fallback would use again.
         if (mayLackFallback && unconfirmed() != null) {
             return FallbackObstacle.DOUBTED_TABLE;
@@ -240,16 +230,15 @@ final class TableCopy {
     void fallBack(FallbackOverlay next) {
         match = Match.UNKNOWN;
         reads++;
-        calls.install(
-                install().setFallback(next.messageFor(readsCohorts)).setDeadlineUs(limits.leaseEndUs()), answer -> {
-                    reads--;
-                    if (answer.hasInstalled()) {
-                        fallback = next;
-                        match = reads == 0 ? Match.SAME : match;
-                    } else {
-                        read();
-                    }
-                });
+        calls.install(install().setFallback(next.message()).setDeadlineUs(limits.leaseEndUs()), answer -> {
+            reads--;
+            if (answer.hasInstalled()) {
+                fallback = next;
+                match = reads == 0 ? Match.SAME : match;
+            } else {
+                read();
+            }
+        });
     }
 
     void saveNote() {
@@ -307,10 +296,7 @@ final class TableCopy {
         }
         Table theirs = answer.getTable();
         forwardersEpoch = theirs.getEpoch();
-        maxFallbackRecords =
-                FallbackOverlay.maxRecordsBeside(theirs.getTakesFallbacks(), theirs.getMaxFallbackRecords());
-        readsCohorts = theirs.getReadsCohorts();
-        readsCohortRecords = theirs.getReadsCohortRecords();
+        maxFallbackRecords = Math.min(theirs.getMaxFallbackRecords(), FallbackOverlay.MAX_RECORDS);
         mayLackFallback = theirs.getMayLackFallback();
         lacking = isNewerThan(theirs);
         if (!lacking) {
@@ -353,7 +339,7 @@ final class TableCopy {
         Install.Builder install = install().setMayLackFallback(true);
         calls.addNote(install.setSnapshot(table.snapshot()).setRestores(true));
         if (fallback != null) {
-            install.setFallback(fallback.messageFor(readsCohorts));
+            install.setFallback(fallback.message());
         }
         calls.install(install, ForwarderCalls.IGNORED);
         refilled = true;

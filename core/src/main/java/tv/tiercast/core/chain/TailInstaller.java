@@ -129,8 +129,7 @@ final class TailInstaller {
     void sendEarly(SiteRecord cut) {
         Install.Builder install =
                 Install.newBuilder().setDeadlineUs(parts.limits().leaseEndUs());
-        boolean byRules = !parts.copy().isOfOldForwarder();
-        add(install, byRules ? cut : chain.inRows(cut));
+        add(install, cut);
         call(install, true);
     }
 
@@ -216,7 +215,7 @@ final class TailInstaller {
 
     private void send(List<Chain.Entry> entries) {
         Install.Builder install = Install.newBuilder();
-        boolean byRules = entries.size() == 1 && !parts.copy().isOfOldForwarder();
+        boolean byRules = entries.size() == 1;
         long expiryMs = Long.MAX_VALUE;
         for (Chain.Entry entry : entries) {
             SiteRecord record = entry.step().getRecord();
@@ -237,19 +236,7 @@ final class TailInstaller {
         install.addRecords(record);
     }
 
-    /**
-     * A forwarder of 0.5.0 ignores {@code chained}, and lets records end a fallback if they lead past its number. One record
-     * never does, so it gets the first alone, and without that it cannot take the rest.
-     */
     private void call(Install.Builder install, boolean early) {
-        if (install.getRecordsCount() > 1 && parts.copy().isOfOldForwarder()) {
-            callOnce(install.clone().clearRecords().addRecords(install.getRecords(0)), early);
-            install.removeRecords(0);
-        }
-        callOnce(install, early);
-    }
-
-    private void callOnce(Install.Builder install, boolean early) {
         long version = install.getRecords(install.getRecordsCount() - 1).getVersion();
         underWay++;
         install.setEpoch(appender.owner().getEpoch()).setChained(true);
@@ -272,12 +259,8 @@ final class TailInstaller {
     private void onAnswer(ForwarderEvent answer, long version, boolean early) {
         underWay--;
         if (answer.hasInstalled()) {
-
             List<SiteRecord> records =
                     chain.advanceTo(version).stream().map(ChainStep::getRecord).toList();
-            if (records.isEmpty()) {
-                return; // only a voided version was skipped
-            }
             agedVoids = records.stream().anyMatch(SiteRecord::hasOldestMeasurementMs) ? 0 : agedVoids;
             room.onDelivered(version);
             appender.onDelivered(version);

@@ -19,8 +19,6 @@ public final class FallbackOverlay {
      */
     public static final int MAX_RECORDS = 64;
 
-    private static final int MAX_RECORDS_IF_UNSTATED = 8;
-
     private final Fallback message;
     private final Ledger delivered;
     private final List<CutRecord> cuts = new ArrayList<>(1);
@@ -51,11 +49,6 @@ public final class FallbackOverlay {
                         .setTableVersion(table.version())
                         .addRecords(record)
                         .build());
-    }
-
-    /** How many records a fallback may have beside a node that says this of itself. */
-    public static int maxRecordsBeside(boolean takesFallbacks, int statedMax) {
-        return !takesFallbacks ? 0 : statedMax <= 0 ? MAX_RECORDS_IF_UNSTATED : Math.min(statedMax, MAX_RECORDS);
     }
 
     public Fallback message() {

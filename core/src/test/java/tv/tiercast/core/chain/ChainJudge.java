@@ -64,7 +64,7 @@ final class ChainJudge {
     private final ModelSite site;
     private final Map<Long, ChainStep> written = new HashMap<>();
     private final Map<Long, Contents> byVersion = new HashMap<>();
-    /** Voided versions at which a forwarder of 0.5.0 has stood, each with the version before it. */
+    /** Voided versions at which a forwarder of 0.5.0 has left its disk, each with the version before it. */
     private final Map<Long, Long> skipped = new HashMap<>();
 
     // For each opening, the log's end and the viewers' numbers when it was made.
@@ -110,10 +110,10 @@ final class ChainJudge {
         boolean early = install.getRecordsList().stream().anyMatch(SiteRecord::getEarly);
         if (early || (install.hasFallback() && !install.getRestores())) {
             require(agent.nowMs() - agent.echoedMs < 500, "a site that is out of touch cut early", agent);
-        } else if ((install.getRecordsCount() > 0 && !onlySkips(install)) || isOpening(install)) {
+        } else if (install.getRecordsCount() > 0 || isOpening(install)) {
             require(agent.nowMs() - agent.echoedMs < 2_000, "the table of a cut-off site moved", agent);
         }
-        if (isOpening(install) || (install.getRecordsCount() > 0 && !early && !onlySkips(install))) {
+        if (isOpening(install) || (install.getRecordsCount() > 0 && !early)) {
             long version = install.hasSnapshot()
                     ? install.getSnapshot().getVersion()
                     : last(install).getVersion();
@@ -181,19 +181,15 @@ final class ChainJudge {
                 || disk.table().getVersion() + fallen != forwarder.delivered().version();
     }
 
+    void onSkipped(long voided, long before) {
+        skipped.put(voided, before);
+    }
+
     void onInstalled(ModelAgent from, Install install, Ledger before, long acceptedMs) {
         Ledger table = site.forwarder.table;
         Ledger after = site.forwarder.delivered();
         site.time.tell(
                 from, "installs", table.version(), after.version(), site.time.story == null ? "" : Contents.of(after));
-        if (onlySkips(install)) {
-            require(Contents.of(after).equals(Contents.of(before)), "a voided version changed the table", install);
-            skipped.put(table.version(), versionOf(before));
-            if (site.forwarder.savedVersion() == table.version()) {
-                onSaved(table);
-            }
-            return;
-        }
         note(versionOf(table), table);
         count(Case.REFILL, install.getRestores());
         if (install.getRestores()
@@ -404,12 +400,6 @@ final class ChainJudge {
                     Place was = earlier.get(now.getKey());
                     return was != null && was.channel == now.getValue().channel && was.kbps >= now.getValue().kbps;
                 });
-    }
-
-    private static boolean onlySkips(Install install) {
-        return install.getRecordsCount() == 1
-                && last(install)
-                        .equals(Steps.skipping(ModelSite.ID, last(install).getVersion()));
     }
 
     private static boolean isOpening(Install install) {

@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.chain.ChainJudge.Case;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.protocol.chain.BrokenRule;
@@ -236,8 +233,8 @@ class CuttingTest extends ScriptedChain {
     }
 
     @Test
-    void nobodyTellsOfACutThatAnOldForwarderDeliversNeitherSavedNorStored() {
-        forwarder.runsOldRelease = true;
+    void nobodyTellsOfACutThatAForwarderDeliversNeitherSavedNorStored() {
+        forwarder.deliversUnsaved = true;
         ModelAgent standby = standby();
         shard.hasQuorum = false;
         forwarder.failDisk(true);
@@ -254,7 +251,7 @@ class CuttingTest extends ScriptedChain {
 
     @Test
     void aRestartedForwardersHealthyDiskSaysNothingOfACutThatItHasLost() {
-        forwarder.runsOldRelease = true;
+        forwarder.deliversUnsaved = true;
         shard.hasQuorum = false;
         owner.toForwarder.hold(true);
         site.readLink(5_000);
@@ -322,10 +319,8 @@ class CuttingTest extends ScriptedChain {
         assertThat(forwarder.fallback).isNull();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anOwnerThatWakesRaisesNobodyAboveAStandbysCut(boolean besideOldForwarder) {
-        forwarder.runsOldRelease = besideOldForwarder;
+    @Test
+    void anOwnerThatWakesRaisesNobodyAboveAStandbysCut() {
         owner.closeForwarderLink();
         await(() -> owner.openings == 2);
         standby();
@@ -346,22 +341,14 @@ class CuttingTest extends ScriptedChain {
         assertThat(deliveredKbps(tv)).isEqualTo(800);
         assertThat(forwarder.rejections)
                 .as("of one cut for each reading, and no repeat")
-                .isEqualTo(
-                        besideOldForwarder
-                                ? List.of(
-                                        Rejected.Cause.FALLEN_BACK,
-                                        Rejected.Cause.WRONG_VERSION,
-                                        Rejected.Cause.WRONG_VERSION,
-                                        Rejected.Cause.WRONG_VERSION)
-                                : List.of(Rejected.Cause.FALLEN_BACK, Rejected.Cause.FALLEN_BACK));
+                .isEqualTo(List.of(Rejected.Cause.FALLEN_BACK, Rejected.Cause.FALLEN_BACK));
         shard.hasQuorum = true;
         await(() -> owner.openings == 3);
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, OLD_RELEASE", "1, TOO_MANY_CUTS"})
-    void aStandbySendsNoLongerAFallbackThanTheForwarderTakes(int records, FallbackObstacle obstacle) {
-        forwarder.maxFallbackRecords = records;
+    @Test
+    void aStandbySendsNoLongerAFallbackThanTheForwarderTakes() {
+        forwarder.maxFallbackRecords = 1;
         ModelAgent standby = standby();
         shard.hasQuorum = false;
         owner.pause(true);
@@ -371,8 +358,8 @@ class CuttingTest extends ScriptedChain {
         site.readLink(500);
         run(500);
 
-        assertThat(forwarder.delivered().version() - forwarder.table.version()).isEqualTo(records);
-        assertThat(standby.steward.obstacleToCut()).isEqualTo(obstacle);
+        assertThat(forwarder.delivered().version() - forwarder.table.version()).isEqualTo(1);
+        assertThat(standby.steward.obstacleToCut()).isEqualTo(FallbackObstacle.TOO_MANY_CUTS);
     }
 
     @Test

@@ -30,7 +30,7 @@ final class FuzzedChain {
         site = new ModelSite(random.nextLong(), Lineup.of(network.build()));
 
         site.refusesEarlierRequests = random.nextBoolean();
-        site.forwarder.runsOldRelease = seed % 4 == 0;
+        site.forwarder.deliversUnsaved = seed % 4 == 0;
         troubleOdds = 4 + random.nextInt(30);
         for (int count = 2 + random.nextInt(7); count > 0; count--) {
             site.addViewer(DEVICES[random.nextInt(DEVICES.length)], Priority.forNumber(1 + random.nextInt(4)));

@@ -34,7 +34,9 @@ final class ModelForwarder {
     FallbackOverlay fallback;
 
     private InstallValidator validator;
-    boolean runsOldRelease;
+
+    /** It delivers a record that its disk has refused, even an early cut. */
+    boolean deliversUnsaved;
 
     /** It then calls a reloaded table unsaved, since the switch may not have it. */
     boolean hasDriver;
@@ -117,9 +119,8 @@ final class ModelForwarder {
             return;
         }
         Install install = call.getInstall();
-        Install read = runsOldRelease ? install.toBuilder().clearChained().build() : install;
         long acceptedMs = site.time.nowMs;
-        InstallValidator.Outcome outcome = validator.offer(read, acceptedMs * 1_000, site.wallMs());
+        InstallValidator.Outcome outcome = validator.offer(install, acceptedMs * 1_000, site.wallMs());
         if (outcome instanceof InstallValidator.Accepted accepted) {
             writes.add(syncMs, () -> onWritten(from, link, install, accepted, acceptedMs));
         } else {
@@ -129,8 +130,8 @@ final class ModelForwarder {
 
     private void onWritten(
             ModelAgent from, int link, Install install, InstallValidator.Accepted accepted, long acceptedMs) {
-        Rejected unsaved =
-                validator.onWritten(install, !diskFails || (runsOldRelease && !install.hasFallback()), table, fallback);
+        Rejected unsaved = validator.onWritten(
+                install, !diskFails || (deliversUnsaved && !install.hasFallback()), table, fallback);
         if (unsaved != null) {
             diskRefuses = diskFails;
             reject(from, link, unsaved);
@@ -182,10 +183,7 @@ final class ModelForwarder {
         Table.Builder answer = Table.newBuilder()
                 .setEpoch(epoch)
                 .setSnapshot(snapshot)
-                .setTakesFallbacks(maxFallbackRecords > 0)
                 .setMaxFallbackRecords(maxFallbackRecords)
-                .setReadsCohorts(true)
-                .setReadsCohortRecords(!runsOldRelease && epoch % 3 != 0) // so that any run meets both
                 .setReloaded(reloaded)
                 .setMayLackFallback(mayLackFallback);
         return fallback == null ? answer : answer.setFallback(fallback.message());

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.core.chain.SiteSteward.Role;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.KeptSite;
@@ -452,16 +453,19 @@ class OpeningTest extends ScriptedChain {
 
     @Test
     void butNotOneWhoseVersionAnOldForwarderHadOnlySkipped() {
-        forwarder.runsOldRelease = true;
         owner.closeForwarderLink();
         await(() -> owner.openings == 2);
         storeUnheard(newcomer, 1);
         long voided = shard.end().version();
+        Ledger torn = new Ledger(forwarder.table);
+        site.judge.onSkipped(voided, torn.version());
+        torn.apply(Steps.skipping(ModelSite.ID, voided));
+        forwarder.disks.add(
+                new ModelForwarder.Disk(torn.snapshot(), null, torn.owner().getEpoch()));
+        int tornDisk = forwarder.ownDisk();
         shard.hasQuorum = false;
         site.readLink(5_000);
         await(() -> forwarder.table.version() > voided);
-        int tornDisk = forwarder.ownDisk() - 1;
-        assertThat(forwarder.disks.get(tornDisk).table().getVersion()).isEqualTo(voided);
 
         ModelAgent successor = startAllAgain(tornDisk);
         run(100);
@@ -507,7 +511,6 @@ class OpeningTest extends ScriptedChain {
                 .addTicketExpiresS(99)
                 .addTicketKeyId(1)
                 .addTicketPort("pon1");
-        forwarder.runsOldRelease = true;
         shard.keeper = new ChainKeeper(UncountedChain.converted(kept.build()));
         assertThat(forwarder.table.version()).isEqualTo(shard.base().version());
 
@@ -528,7 +531,6 @@ class OpeningTest extends ScriptedChain {
                 new ModelForwarder.Disk(base.build(), null, base.getOwner().getEpoch()));
         base.setTicketPriority(ByteString.copyFrom(new byte[] {Priority.BASIC_VALUE}));
         shard.keeper = new ChainKeeper(UncountedChain.converted(kept.build()));
-        forwarder.runsOldRelease = true;
 
         ModelAgent successor = startAllAgain(forwarder.ownDisk());
         await(successor::owns);

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.chain.SiteReceipt;
@@ -122,10 +120,8 @@ class VoidingTest extends ScriptedChain {
         assertThat(owner.openings).isEqualTo(1);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aCutBehindThatRaiseIsMadeAgainWithoutIt(boolean besideOldForwarder) {
-        forwarder.runsOldRelease = besideOldForwarder;
+    @Test
+    void aCutBehindThatRaiseIsMadeAgainWithoutIt() {
         owner.closeForwarderLink();
         await(() -> owner.openings == 2);
         watch(newcomer, 2);

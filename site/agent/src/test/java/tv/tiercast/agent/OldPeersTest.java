@@ -20,13 +20,12 @@ class OldPeersTest {
     private final Player viewer = rig.watching(1, 5);
 
     @Test
-    void aForwarderThatKeepsNoRosterIsRefused() {
+    void aForwarderThatReadsNoRulesInARecordIsRefused() {
         restartBeside(rig.forwarder, bytes -> {
-            FromForwarder frame = FromForwarder.parseFrom(bytes);
-            FromForwarder.Builder old = frame.toBuilder().clearEvents();
-            frame.getEventsList().stream()
-                    .filter(event -> event.getBodyCase() != ForwarderEvent.BodyCase.ROSTER)
-                    .forEach(old::addEvents);
+            FromForwarder.Builder old = FromForwarder.parseFrom(bytes).toBuilder();
+            old.getEventsBuilderList().stream()
+                    .filter(ForwarderEvent.Builder::hasTable)
+                    .forEach(event -> event.getTableBuilder().clearReadsCohortRecords());
             return old.build().toByteArray();
         });
         assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.FORWARDER_DOWN);

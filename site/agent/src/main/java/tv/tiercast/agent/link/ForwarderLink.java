@@ -26,7 +26,6 @@ import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Redialer;
-import tv.tiercast.runtime.Release;
 
 /** A lane's link to its forwarder, and what it has learned of the forwarder's clock. */
 public final class ForwarderLink extends BatchedLink<ForwarderCall> {
@@ -72,7 +71,6 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     private long savedTag;
 
     private long sentMs;
-    private boolean rosterSeen;
     private boolean clockKnown;
     private long offsetUs;
     private long offsetAtUs;
@@ -236,10 +234,8 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
             onSaved(events.getCatalog());
         }
         for (ForwarderEvent event : events.getEventsList()) {
-            rosterSeen |= event.hasRoster();
-            // A forwarder that sends no roster ahead of a table cannot serve standbys.
-            if (event.hasTable() && !rosterSeen) {
-                refuse(Release.TOO_OLD);
+            if (event.hasTable() && !event.getTable().getReadsCohortRecords()) {
+                refuse("forwarders of 0.5.0 and older cannot work with this release; upgrade the forwarder");
                 return;
             }
             renewal.onEvent(event);
@@ -253,7 +249,6 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     @Override
     void onLink(boolean up) {
         renewal.end();
-        rosterSeen = false;
         clockKnown = false;
         keep(kept);
         ports.values().forEach(this::sendPorts);

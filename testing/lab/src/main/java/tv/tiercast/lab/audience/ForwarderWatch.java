@@ -202,7 +202,7 @@ final class ForwarderWatch implements LinkHandler {
         }
         ForwarderEvent event = events.next();
         SimSite site = sites.get(event.getSite());
-        // During an upgrade, a forwarder of 0.5.0 cannot be shown losses or tiers.
+        // During an upgrade, an earlier forwarder does not know all that it can be shown.
         if (event.hasRejected() && !event.getRejected().getDetail().endsWith("does not know the call")) {
             throw new OperationFailedException("the forwarder at " + address + " refuses to serve site "
                     + event.getSite() + ": " + event.getRejected().getCause() + " "
