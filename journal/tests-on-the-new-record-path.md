@@ -13,6 +13,8 @@ When records moved to datagrams and replicas stopped applying them, seven fault 
 | `LongTailTest` | Under 40 appends, where no step had gone twice. | Wrong by design, since a datagram can be lost, and each carries the unanswered steps. | Also, each fits a datagram, and at most 20 are repeats. There are 17. |
 | `RepeatedAppendsTest` | A small record was no longer tried under changing leaders. | Fails with 7 copies for 3, since a new leader gets a datagram at once. | At most one copy for each leader. Large ones still get none behind an unread one. |
 
+We planted one fault: a new leader resets the backing off of repeats. `LongTailTest` fails with 23 repeats. `RepeatedAppendsTest` does not notice it, even with a limit of 7. The other replacements have had no planted fault.
+
 ## A tolerance that was too wide
 
 A harsher case of `OverloadedControllersTest` let every finding with the words "it was left at" pass, to allow for late raises. The checker also uses those words when a viewer's room has gone to a lower priority, which is what the test is there to catch. It now allows only a late raise, and plays two seeds.
