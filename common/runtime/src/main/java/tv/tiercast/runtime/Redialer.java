@@ -59,13 +59,7 @@ public final class Redialer {
         this(network, address, loop, silenceMs, new Advice() {}, handler);
     }
 
-    public Redialer(
-            Network network,
-            Address address,
-            Loop loop,
-            long silenceMs,
-            Advice advice,
-            LinkHandler handler) {
+    public Redialer(Network network, Address address, Loop loop, long silenceMs, Advice advice, LinkHandler handler) {
         this.advice = advice;
         this.network = network;
         this.address = address;

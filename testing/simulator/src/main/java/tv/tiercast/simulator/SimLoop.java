@@ -56,7 +56,10 @@ final class SimLoop implements Loop {
 
     /** Hands over an event from outside the process. It runs at once if the loop is idle. */
     void deliver(Object source, Runnable task) {
-        if (!waking && process.isAwake() && busyUntilNanos <= timeline.nowNanos() && !process.machine().starves(name)) {
+        if (!waking
+                && process.isAwake()
+                && busyUntilNanos <= timeline.nowNanos()
+                && !process.machine().starves(name)) {
             run(task);
         } else {
             enqueue(source, task);
@@ -78,7 +81,8 @@ final class SimLoop implements Loop {
     private void wakeSoon(boolean inSpell) {
         if (!waking) {
             waking = true;
-            long waitNanos = process.jitterNanos() + (inSpell ? 0 : process.machine().drawWaitForCoreNanos(name));
+            long waitNanos =
+                    process.jitterNanos() + (inSpell ? 0 : process.machine().drawWaitForCoreNanos(name));
             timeline.at(Math.max(busyUntilNanos, timeline.nowNanos() + waitNanos), wake);
         }
     }

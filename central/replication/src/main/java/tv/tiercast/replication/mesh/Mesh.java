@@ -207,7 +207,9 @@ public final class Mesh {
                 .setBornWallMs(handler.bornWallMs())
                 .build();
         return new OutboundLink(route(address), lanes.get(hello.getLane()), dated, onOpened, onNotice)
-                .start(platform.network(), () -> hello.getCluster() != 0 && pulseOf(hello.getTo()).isUsual());
+                .start(
+                        platform.network(),
+                        () -> hello.getCluster() != 0 && pulseOf(hello.getTo()).isUsual());
     }
 
     private Address route(Address advertised) {

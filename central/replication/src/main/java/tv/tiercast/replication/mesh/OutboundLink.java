@@ -46,11 +46,11 @@ final class OutboundLink implements LinkHandler {
 
     OutboundLink start(Network network, BooleanSupplier hasPulse) {
         Redialer.Advice advice = new Redialer.Advice() {
-@Override
-public boolean isInReach() {
-return hasPulse.getAsBoolean();
-}
-};
+            @Override
+            public boolean isInReach() {
+                return hasPulse.getAsBoolean();
+            }
+        };
         loop.execute(() -> redialer = new Redialer(network, address, loop, SILENCE_MS, advice, this));
         return this;
     }

@@ -32,7 +32,6 @@ final class LeadershipTransfer {
     /** A disk is quick enough below this. */
     private static final long QUICK_MS = 20;
 
-
     private final ReplicaContext shard;
     private final Map<Integer, FollowerProgress> followers;
     private final long electedMs;

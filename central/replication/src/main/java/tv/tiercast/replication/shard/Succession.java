@@ -200,7 +200,9 @@ final class Succession {
                 && candidate != shard.self()
                 && candidate != Replica.NOBODY
                 && shard.raft.hasVotedFor(candidate)
-                && (report == null ? shard.host.isUp(candidate) : report.vacancy().getCanStand());
+                && (report == null
+                        ? shard.host.isUp(candidate)
+                        : report.vacancy().getCanStand());
     }
 
     private boolean isBetter(int voter) {
