@@ -2,6 +2,9 @@ package tv.tiercast.runtime;
 
 /** Receives a link's events, on the link's loop. */
 public interface LinkHandler {
+    /** How long a handshake may take. */
+    long HANDSHAKE_MS = 5_000;
+
     void onOpen(Link link);
 
     void onFrame(Link link, byte[] frame);
@@ -15,6 +18,11 @@ public interface LinkHandler {
      */
     default boolean onRenewed(Link next) {
         return false;
+    }
+
+    /** How long a dial that has connected waits for its link. That includes the wait for its turn among other callers. */
+    default long dialPatienceMs() {
+        return HANDSHAKE_MS;
     }
 
     /** A dial ended without a link. */

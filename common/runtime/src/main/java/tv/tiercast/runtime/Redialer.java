@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 public final class Redialer {
     private static final Logger LOG = LoggerFactory.getLogger(Redialer.class);
     private static final long FIRST_RETRY_MS = 20;
+    private static final long LONGEST_PATIENCE_MS = 8 * LinkHandler.HANDSHAKE_MS;
     /** Time for the peer to learn that the new link has taken the old one's place. */
     private static final long OVERLAP_MS = 2_000;
 
@@ -51,6 +52,7 @@ public final class Redialer {
 
     private final RecentLines failures = new RecentLines();
     private long retryMs = FIRST_RETRY_MS;
+    private long patienceMs = LinkHandler.HANDSHAKE_MS;
     private int silentChecks;
     private boolean dialling = true;
     private boolean closed;
@@ -110,9 +112,17 @@ public final class Redialer {
     }
 
     private final class Attempt implements LinkHandler {
+        private final long beganMs = loop.nowMs();
+
+        @Override
+        public long dialPatienceMs() {
+            return patienceMs;
+        }
+
         @Override
         public void onOpen(Link opened) {
             dialling = false;
+            patienceMs = HANDSHAKE_MS;
             Link replaced = link;
             boolean movesOver = replaced != null && outgoing == null && handler.onRenewed(opened);
             if (replaced != null) {
@@ -163,6 +173,10 @@ public final class Redialer {
 
         @Override
         public void onDialFailed(String cause) {
+            // A peer that takes the call and says nothing has a queue of callers, and each new call starts at its end.
+            if (loop.nowMs() - beganMs >= patienceMs) {
+                patienceMs = Math.min(LONGEST_PATIENCE_MS, 2 * patienceMs);
+            }
             if (failures.admit(cause, loop.nowMs())) {
                 LOG.info("Cannot reach {}: {}", address, cause);
             }

@@ -7,21 +7,30 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
+import tv.tiercast.runtime.Allowance;
+import tv.tiercast.runtime.Loop;
 
 /**
- * Does the cryptography of a listener's handshakes, a few at a time and off the links' loops. A herd of callers would otherwise
- * starve the links that are up, and all advance together until all time out. A handshake that has begun is finished before
- * the next begins. A caller that says nothing takes no place here.
+ * Lets a listener's callers in at a steady pace, and does their cryptography off the links' loops. A herd would otherwise fill
+ * the network and the cores, starve the links that are up, and all advance together until all time out. A caller that waits here
+ * sends nothing, so none is turned away. Hosts take turns, and a caller that says nothing takes no place.
+ * See journal/a-herd-of-handshakes.md.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // nothing follows from a close
 final class HandshakeQueue {
-    /** The caller would give up before the end, so it is left to call again. */
-    private static final long LATEST_START_NANOS = MILLISECONDS.toNanos(3_500);
+    /** A link's start takes some fifty packets and a few milliseconds, so this leaves most of a machine to its work. */
+    static final int PER_CORE_AND_SECOND = 64;
+
+    private static final long BURST_MS = 1_000;
+    private static final long RETRY_MS = 10;
 
     /** A caller's hello, and then its certificate. One that has taken more turns is in no hurry. */
     private static final int USUAL_TURNS = 4;
@@ -40,13 +49,62 @@ final class HandshakeQueue {
         }
     }
 
+    private record Hello(Channel caller, Runnable work) {}
+
+    /** One accepted connection's place. It runs the TLS engine's delegated tasks. */
+    final class Place implements Executor {
+        private final Channel caller;
+        private final String host;
+        private final AtomicLong taken = new AtomicLong();
+        private volatile boolean waiting;
+        private volatile long beganMs = loop.nowMs();
+
+        private Place(Channel caller, String host) {
+            this.caller = caller;
+            this.host = host;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            long turn = taken.getAndIncrement();
+            if (turn > 0) {
+                work(turn < USUAL_TURNS, caller, task);
+                return;
+            }
+            waiting = true;
+            Hello hello = new Hello(caller, () -> {
+                beganMs = loop.nowMs();
+                waiting = false;
+                task.run();
+            });
+            loop.execute(() -> {
+                hellos.computeIfAbsent(host, unused -> new ArrayDeque<>()).add(hello);
+                letIn();
+            });
+        }
+
+        /** How long its handshake has taken, without the wait for its turn. */
+        long takenMs() {
+            return waiting ? 0 : loop.nowMs() - beganMs;
+        }
+    }
+
     private final AtomicLong turns = new AtomicLong();
-    private final LongSupplier nowNanos;
+    private final Loop loop;
+    private final long startMs;
+    private final Allowance pace;
     private final ThreadPoolExecutor threads;
 
+    /** By host, with the next in turn first. */
+    private final Map<String, Queue<Hello>> hellos = new LinkedHashMap<>();
+
+    private boolean retryDue;
+
     /** It takes at most half of the cores. */
-    HandshakeQueue(int cores, LongSupplier nowNanos) {
-        this.nowNanos = nowNanos;
+    HandshakeQueue(int cores, Loop loop) {
+        this.loop = loop;
+        startMs = loop.nowMs();
+        pace = new Allowance((long) PER_CORE_AND_SECOND * cores, BURST_MS);
         int count = Math.max(1, cores / 2);
         threads = new ThreadPoolExecutor(
                 count,
@@ -64,19 +122,45 @@ final class HandshakeQueue {
         (tls == null ? channel : tls).close();
     }
 
-    /** For the delegated tasks of one connection that has just been accepted. */
-    Executor executorFor(Channel caller) {
-        long acceptedNanos = nowNanos.getAsLong();
-        AtomicLong taken = new AtomicLong();
-        return task -> {
-            long turn = taken.getAndIncrement();
-            threads.execute(new Turn(turn > 0 && turn < USUAL_TURNS, turns.getAndIncrement(), () -> {
-                if (turn == 0 && nowNanos.getAsLong() - acceptedNanos > LATEST_START_NANOS) {
-                    abandon(caller);
-                } else if (caller.isOpen()) {
-                    task.run();
-                }
-            }));
-        };
+    /** For a connection that has just been accepted. */
+    Place placeFor(Channel caller, String host) {
+        return new Place(caller, host);
+    }
+
+    private void letIn() {
+        while (!hellos.isEmpty()) {
+            Map.Entry<String, Queue<Hello>> next = hellos.entrySet().iterator().next();
+            Queue<Hello> line = next.getValue();
+            Hello hello = line.element();
+            if (hello.caller.isOpen() && !pace.draw(1, loop.nowMs() - startMs)) {
+                retryLater();
+                return;
+            }
+            line.remove();
+            hellos.remove(next.getKey());
+            if (!line.isEmpty()) {
+                hellos.put(next.getKey(), line);
+            }
+            work(false, hello.caller, hello.work);
+        }
+    }
+
+    private void retryLater() {
+        if (!retryDue) {
+            retryDue = true;
+            loop.schedule(RETRY_MS, MILLISECONDS, () -> {
+                retryDue = false;
+                letIn();
+            });
+        }
+    }
+
+    /** A handshake that has begun is finished before the next begins. */
+    private void work(boolean begun, Channel caller, Runnable task) {
+        threads.execute(new Turn(begun, turns.getAndIncrement(), () -> {
+            if (caller.isOpen()) {
+                task.run();
+            }
+        }));
     }
 }

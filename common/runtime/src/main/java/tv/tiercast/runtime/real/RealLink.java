@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +47,6 @@ import tv.tiercast.runtime.keys.Certificates;
 final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
     private static final Logger LOG = LoggerFactory.getLogger(RealLink.class);
     private static final byte[] PREFACE = {'T', 'C', 'S', 'T', 1};
-    private static final long OPEN_TIMEOUT_S = 5;
     private static final int LEAST_READ_BYTES = 4 << 10;
     private static final int MOST_READ_BYTES = 64 << 10;
 
@@ -65,6 +65,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     private volatile boolean closed;
     private volatile @Nullable Identity peer;
     private volatile boolean opened;
+    private Runnable watchOpening = () -> {};
     private int mostFrameBytes = Network.MAX_FRAME_BYTES;
     private String failure = "the other end closed the connection; check that one authority signed both certificates,"
             + " and that ours is neither expired nor revoked";
@@ -85,9 +86,24 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
         this.onNeverOpened = onNeverOpened;
     }
 
-    void install() {
+    /** It is given up if it has not opened once {@code takenMs} has reached {@code patienceMs}. */
+    void install(long patienceMs, LongSupplier takenMs) {
+        watchOpening = () -> {
+            long leftMs = patienceMs - takenMs.getAsLong();
+            if (opened || !channel.isOpen()) {
+                return;
+            }
+            if (leftMs > 0) {
+                loop.schedule(leftMs, TimeUnit.MILLISECONDS, watchOpening);
+            } else {
+                failure = "no answer within " + patienceMs / 1_000 + " s";
+                closed = true;
+                HandshakeQueue.abandon(channel);
+            }
+        };
         // A close must not wait on a peer that has stopped reading.
         tls.setCloseNotifyFlushTimeoutMillis(50);
+        tls.setHandshakeTimeoutMillis(0);
         // Netty's own buffer shrinks to the usual frame, and a slightly longer one then takes a second read.
         channel.config()
                 .setRecvByteBufAllocator(
@@ -221,13 +237,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        loop.schedule(OPEN_TIMEOUT_S, TimeUnit.SECONDS, () -> {
-            if (!opened) {
-                failure = "no answer within " + OPEN_TIMEOUT_S + " s";
-                closed = true;
-                HandshakeQueue.abandon(channel);
-            }
-        });
+        watchOpening.run();
     }
 
     @Override

@@ -70,7 +70,7 @@ final class RealNetwork implements Network {
     public Listener listen(Address address, Supplier<Loop> loops, LinkHandler handler) {
         Tls contexts = requireTls();
         Lobby strangers = lobby();
-        HandshakeQueue handshakes = new HandshakeQueue(Runtime.getRuntime().availableProcessors(), System::nanoTime);
+        HandshakeQueue handshakes = new HandshakeQueue(Runtime.getRuntime().availableProcessors(), acceptLoop.get());
         // A plain Bootstrap hands us each accepted channel, so that the caller can choose its loop.
         ChannelFuture bind = new Bootstrap()
                 .group(acceptLoop.get().netty())
@@ -82,8 +82,10 @@ final class RealNetwork implements Network {
                     FirstBytes caller = new FirstBytes(channel);
                     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                     channel.config().setOption(ChannelOption.IP_TOS, Transport.CONTROL_TOS);
-                    SslHandler secured = contexts.server(channel.alloc(), handshakes.executorFor(channel));
-                    new RealLink(channel, secured, loop, handler, guard, why -> refused(caller, why, loop)).install();
+                    HandshakeQueue.Place place = handshakes.placeFor(channel, caller.host());
+                    SslHandler secured = contexts.server(channel.alloc(), place);
+                    new RealLink(channel, secured, loop, handler, guard, why -> refused(caller, why, loop))
+                            .install(LinkHandler.HANDSHAKE_MS, place::takenMs);
                     loop.netty().register(channel);
                     strangers.enter(channel);
                     secured.handshakeFuture().addListener(handshake -> strangers.leave(channel));
@@ -141,7 +143,11 @@ final class RealNetwork implements Network {
             bootstrap.handler(new ChannelInitializer<>() {
                 @Override
                 protected void initChannel(Channel channel) {
-                    new RealLink(channel, secured.newHandler(channel.alloc()), loop, handler, guard, failed).install();
+                    long dialledMs = loop.nowMs();
+                    // A first check of a certificate takes tens of milliseconds, which the loop cannot spare.
+                    SslHandler client = secured.newHandler(channel.alloc(), lookups);
+                    new RealLink(channel, client, loop, handler, guard, failed)
+                            .install(handler.dialPatienceMs(), () -> loop.nowMs() - dialledMs);
                 }
             });
             loop.execute(() -> connectInTurn(bootstrap, resolved, failed));
