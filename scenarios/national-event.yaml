@@ -12,6 +12,6 @@ events:
   # Half time brings 210,000 channel changes a second. Amid them 600 links shrink, and a data centre is lost with its disks.
   - {at_s: 30, do: tune, share: 0.36, over_s: 10}
   - {at_s: 34, do: budget, sites: 0-5999/10, to_share_of_need: 0.3, by: link, for_s: 25}
-  - {at_s: 34.005, do: kill, node: controller-1, disk: empty, silent: true, for_s: 20}
+  - {at_s: 34.005, do: kill, node: zone-1, disk: empty, silent: true, for_s: 20}
   # The operator cuts 600 others.
   - {at_s: 65, do: budget, sites: 5-5999/10, to_share_of_need: 0.3, for_s: 15}

@@ -5,8 +5,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tv.tiercast.api.client.OperatorClient;
+import tv.tiercast.api.model.ControllerAddresses;
 import tv.tiercast.api.model.DrainRequest;
 import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.runtime.BadInputException;
 
 @Command(
         name = "cluster",
@@ -17,6 +19,7 @@ import tv.tiercast.api.wire.Endpoints;
         },
         subcommands = {
             ClusterCommand.Add.class,
+            ClusterCommand.Zone.class,
             ClusterCommand.Drain.class,
             ClusterCommand.Remove.class,
             ClusterCommand.Gone.class,
@@ -37,6 +40,28 @@ public final class ClusterCommand {
         @Override
         void change(OperatorClient client) {
             add(client, newcomer);
+        }
+    }
+
+    @Command(
+            name = "zone",
+            description = "Names a controller's data centre. Shards then move until their replicas share none.")
+    static final class Zone extends MembershipCommand {
+        @Parameters(index = "0", paramLabel = "ID", description = ID)
+        private Integer id;
+
+        @Parameters(index = "1", paramLabel = "ZONE", description = "Up to 32 small letters, digits and hyphens.")
+        private String zone;
+
+        @Override
+        void change(OperatorClient client) {
+            if (zone.isEmpty()) {
+                throw new BadInputException("a zone needs a name; give a controller that stands alone one of its own");
+            }
+            ControllerAddresses listed =
+                    controller(client.call(Endpoints.STATUS), id).getAddresses();
+            client.call(
+                    Endpoints.CONTROLLER_ADD, listed.toBuilder().setZone(zone).build());
         }
     }
 

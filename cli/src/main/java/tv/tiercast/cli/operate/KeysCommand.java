@@ -68,7 +68,8 @@ public final class KeysCommand {
                             paramLabel = "HOST:PORT",
                             description =
                                     "Once for each controller, usually three. It takes PORT for its peers, the next"
-                                            + " for agents and the next for the API; or write HOST:PEERS,SITES,API.")
+                                            + " for agents and the next for the API; or write HOST:PEERS,SITES,API."
+                                            + " Put ZONE= first to name its data centre.")
                     List<String> controllers,
             @Option(names = ENROL_SITES, description = ENROLS) boolean enrolsSites) {
         List<Member> members = IntStream.range(0, controllers.size())

@@ -112,7 +112,10 @@ public final class StatusCommand extends ClientCommand {
                         (controller.getReachable() ? "up" : controller.getGone() ? "GONE" : "UNREACHABLE")
                                 + (controller.getDraining() ? ", draining" : ""),
                         version(controller.getVersion()),
-                        controller.getAddresses().getApi(),
+                        controller.getAddresses().getApi()
+                                + (controller.getAddresses().hasZone()
+                                        ? " in " + controller.getAddresses().getZone()
+                                        : ""),
                         controller.getShardsHeld(),
                         status.getShardsList().stream()
                                 .filter(shard -> shard.hasLeader() && shard.getLeader() == controller.getId())

@@ -45,7 +45,7 @@ public final class MembershipCalls {
                 () -> backend.cluster().add(member),
                 who,
                 "controller add",
-                member.id() + " at " + member.peerAddress());
+                member.id() + " at " + member.peerAddress() + (member.zone().isEmpty() ? "" : " in " + member.zone()));
     }
 
     public Empty drain(DrainRequest request, String who) {

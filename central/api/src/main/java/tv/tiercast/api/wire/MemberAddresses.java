@@ -6,18 +6,23 @@ import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 
-/** A controller's three addresses, as people write them and as the API carries them. */
+/** A controller's three addresses and its zone, as people write them and as the API carries them. */
 public final class MemberAddresses {
     private MemberAddresses() {}
 
-    /** Reads {@code HOST:PORT}, which takes that port and the next two, or {@code HOST:PEERS,SITES,API}. */
+    /**
+     * Reads {@code HOST:PORT}, which takes that port and the next two, or {@code HOST:PEERS,SITES,API}. Either may follow
+     * {@code ZONE=}.
+     */
     public static Member parse(int id, String text) {
-        String[] parts = text.split(",", -1);
+        int zoneEnd = text.indexOf('=');
+        String[] parts = text.substring(zoneEnd + 1).split(",", -1);
         Address peers = Address.parse(parts[0]);
         if (peers.port() == 0 || (parts.length != 1 && parts.length != 3)) {
             throw new BadInputException("'" + text + "' is neither HOST:PORT nor HOST:PEER_PORT,SITE_PORT,API_PORT");
         }
-        return new Member(id, peers, later(peers, parts, 1), later(peers, parts, 2));
+        return new Member(
+                id, peers, later(peers, parts, 1), later(peers, parts, 2), text.substring(0, Math.max(0, zoneEnd)));
     }
 
     public static Member of(ControllerAddresses addresses) {
@@ -25,16 +30,17 @@ public final class MemberAddresses {
                 addresses.getId(),
                 Address.parse(addresses.getPeers()),
                 Address.parse(addresses.getSites()),
-                Address.parse(addresses.getApi()));
+                Address.parse(addresses.getApi()),
+                addresses.getZone());
     }
 
     public static ControllerAddresses toMessage(Member member) {
-        return ControllerAddresses.newBuilder()
+        ControllerAddresses.Builder message = ControllerAddresses.newBuilder()
                 .setId(member.id())
                 .setPeers(member.peerAddress().toString())
                 .setSites(member.siteAddress().toString())
-                .setApi(member.apiAddress().toString())
-                .build();
+                .setApi(member.apiAddress().toString());
+        return (member.zone().isEmpty() ? message : message.setZone(member.zone())).build();
     }
 
     /** The names that its certificate must bear. */

@@ -33,6 +33,14 @@ class SetupTest {
     Path folder;
 
     @Test
+    void aZoneMayPrecedeTheAddressesAndSurvivesTheApi() {
+        Member zoned = MemberAddresses.parse(2, "north=b:7500,7600,7700");
+        assertThat(zoned).isEqualTo(THREE.get(2).inZone("north"));
+        assertThat(MemberAddresses.of(MemberAddresses.toMessage(zoned))).isEqualTo(zoned);
+        assertThat(MemberAddresses.toMessage(THREE.get(2)).hasZone()).isFalse();
+    }
+
+    @Test
     void secretsAreForTheirOwnerAloneAndControllersGetNoToken() throws IOException {
         ClusterKeys keys = ClusterKeys.create(folder, THREE);
         ClientProfile profile = ClientProfile.load(keys.profile());

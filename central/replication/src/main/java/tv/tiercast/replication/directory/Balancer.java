@@ -2,7 +2,6 @@ package tv.tiercast.replication.directory;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -21,8 +20,8 @@ import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.Replica;
 
 /**
- * Picks the next step towards three replicas of every shard, spread evenly with their leaders over the active
- * members. One shard moves at a time, and the directory records it, so any keeper can carry on.
+ * Picks the next step towards three replicas of every shard, in different zones, and spread evenly with their
+ * leaders over the active members. One shard moves at a time, and the directory records it, so any keeper can carry on.
  * A move that has stalled goes on, but no longer holds up the others.
  */
 public final class Balancer {
@@ -51,13 +50,27 @@ public final class Balancer {
     }
 
     /** Leaders take turns, and so do their successors, so that a failed member's shards go to several. */
-    public static List<Integer> firstPlacement(List<Integer> members, int shard) {
-        int count = members.size();
-        List<Integer> replicas = new ArrayList<>(List.of(members.get(shard % count)));
-        for (int next = 0; next < Math.min(REPLICAS, count) - 1; next++) {
-            replicas.add(members.get((shard + 1 + (shard / count + next) % (count - 1)) % count));
+    public static List<Integer> firstPlacement(List<Member> members, int shard) {
+        // The zones take turns too, which keeps the shares even when a member's own zone is skipped.
+        List<Member> turns = members.stream()
+                .sorted(Comparator.<Member>comparingLong(
+                                member -> zoneMates(member, members.subList(0, members.indexOf(member))))
+                        .thenComparing(Member::zone))
+                .toList();
+        int count = turns.size();
+        List<Member> replicas = new ArrayList<>(List.of(turns.get(shard % count)));
+        while (replicas.size() < Math.min(REPLICAS, count)) {
+            replicas.add(IntStream.range(0, count - 1)
+                    .mapToObj(next -> turns.get((shard + 1 + (shard / count + next) % (count - 1)) % count))
+                    .filter(member -> !replicas.contains(member))
+                    .min(Comparator.comparingLong(member -> zoneMates(member, replicas)))
+                    .orElseThrow());
         }
-        return replicas;
+        return replicas.stream().map(Member::id).toList();
+    }
+
+    private static long zoneMates(Member member, List<Member> others) {
+        return others.stream().filter(member::sharesZoneWith).count();
     }
 
     public Optional<Edit> next() {
@@ -65,7 +78,10 @@ public final class Balancer {
         if (undo.isPresent() || groups().anyMatch(shard -> isMoving(shard) && !status.isStalled(shard))) {
             return undo;
         }
-        return first(this::refill).or(this::evenLeaders).or(this::evenReplicas);
+        return first(this::refill)
+                .or(() -> first(this::spreadOverZones))
+                .or(this::evenLeaders)
+                .or(this::evenReplicas);
     }
 
     private Optional<Edit> undoStuckMove(int shard) {
@@ -88,24 +104,43 @@ public final class Balancer {
         if ((leaving == Replica.NOBODY && replicas.size() >= REPLICAS) || !canMove(shard, leaving)) {
             return Optional.empty();
         }
+        return bestNewcomer(shard, leaving).map(to -> move(shard, leaving, to));
+    }
+
+    /** Replaces a replica that shares its zone with another, since losing that zone would stop the shard. */
+    private Optional<Edit> spreadOverZones(int shard) {
+        return directory.placement(shard).replicas().stream()
+                .filter(from -> zoneMates(from, shard, from) > 0 && canMove(shard, from))
+                .sorted(Comparator.comparingLong(from -> -replicaCount(from)))
+                .flatMap(from -> bestNewcomer(shard, from)
+                        .filter(to -> zoneMates(to, shard, from) < zoneMates(from, shard, from))
+                        .map(to -> move(shard, from, to))
+                        .stream())
+                .findFirst();
+    }
+
+    private Optional<Integer> bestNewcomer(int shard, int leaving) {
         return active.stream()
-                .filter(id -> isUp(id) && !replicas.contains(id))
-                .min(Comparator.comparingLong(this::replicaCount))
-                .map(to -> move(shard, leaving, to));
+                .filter(id -> isUp(id) && !directory.placement(shard).replicas().contains(id))
+                .min(Comparator.<Integer>comparingLong(id -> zoneMates(id, shard, leaving))
+                        .thenComparingLong(this::replicaCount));
     }
 
     private Optional<Edit> evenReplicas() {
         List<Integer> up = active.stream().filter(this::isUp).toList();
-        if (up.isEmpty()) {
-            return Optional.empty();
-        }
-        int to = Collections.min(up, Comparator.comparingLong(this::replicaCount));
-        int from = Collections.max(up, Comparator.comparingLong(this::replicaCount));
-        if (replicaCount(to) + 1 >= replicaCount(from)) {
-            return Optional.empty();
-        }
+        return up.stream()
+                .sorted(Comparator.comparingLong(from -> -replicaCount(from)))
+                .flatMap(from -> up.stream()
+                        .filter(to -> replicaCount(to) + 1 < replicaCount(from))
+                        .sorted(Comparator.comparingLong(this::replicaCount))
+                        .flatMap(to -> shedReplica(from, to).stream()))
+                .findFirst();
+    }
+
+    private Optional<Edit> shedReplica(int from, int to) {
         boolean passLead = shouldPassLead(from, to);
         return shards().filter(shard -> holds(from, shard) && !holds(to, shard) && canMove(shard, from))
+                .filter(shard -> zoneMates(to, shard, from) <= zoneMates(from, shard, from))
                 .boxed()
                 .max(Comparator.comparing(shard -> leads(from, shard) == passLead))
                 .map(shard -> move(shard, from, to));
@@ -173,6 +208,16 @@ public final class Balancer {
                 .filter(id -> id != leaving)
                 .toList();
         return shard == Cluster.NO_SHARD || !isUp(leaving) || handler.mayLeave(shard, leaving, staying);
+    }
+
+    /** How many of the shard's replicas, apart from the one that would leave, are in the zone of this member. */
+    private long zoneMates(int id, int shard, int leaving) {
+        return zoneMates(
+                directory.member(id).orElseThrow(),
+                directory.placement(shard).replicas().stream()
+                        .filter(replica -> replica != leaving)
+                        .flatMap(replica -> directory.member(replica).stream())
+                        .toList());
     }
 
     private boolean isMoving(int shard) {

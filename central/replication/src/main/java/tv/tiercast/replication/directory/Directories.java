@@ -32,6 +32,7 @@ public final class Directories {
                 .setPeerAddress(member.peerAddress().toString())
                 .setSiteAddress(member.siteAddress().toString())
                 .setApiAddress(member.apiAddress().toString())
+                .setZone(member.zone())
                 .build();
     }
 
@@ -49,7 +50,8 @@ public final class Directories {
                 member.getId(),
                 address(member.getPeerAddress()),
                 address(member.getSiteAddress()),
-                address(member.getApiAddress()));
+                address(member.getApiAddress()),
+                member.getZone());
     }
 
     /** Releases up to 0.4.0 committed addresses that cannot be read. Such a member never ran, and can be removed. */

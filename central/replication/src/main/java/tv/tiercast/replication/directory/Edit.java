@@ -3,6 +3,7 @@ package tv.tiercast.replication.directory;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
@@ -32,9 +33,15 @@ public interface Edit {
         };
     }
 
+    /** For a member that is listed already, this changes only its zone, if one is named. */
     static Edit add(Member member) {
         return (now, next) -> {
-            if (now.members().contains(member) && !now.gone().contains(member.id())) {
+            Optional<Member> listed = now.member(member.id())
+                    .filter(same -> same.inZone(member.zone()).equals(member));
+            if (listed.isPresent() && !now.gone().contains(member.id())) {
+                if (!member.zone().isEmpty()) {
+                    next.setMembers(now.members().indexOf(listed.get()), Directories.encode(member));
+                }
                 return;
             }
             for (Member other : now.members()) {

@@ -89,12 +89,10 @@ public final class Founding {
             Edit.add(member).apply(Directories.view(first.build()), first);
         }
         Edit.settings(0, settings).apply(Directories.view(first.build()), first);
-        List<Integer> ids = first.getMembersList().stream()
-                .map(DirectoryState.Controller::getId)
-                .toList();
-        first.setKeepers(Directories.encode(new Placement(Balancer.firstPlacement(ids, 0), Replica.NOBODY)));
+        List<Member> listed = Directories.view(first.build()).members();
+        first.setKeepers(Directories.encode(new Placement(Balancer.firstPlacement(listed, 0), Replica.NOBODY)));
         for (int shard = 0; shard < shards.size(); shard++) {
-            first.addShards(Directories.encode(new Placement(Balancer.firstPlacement(ids, shard), Replica.NOBODY)));
+            first.addShards(Directories.encode(new Placement(Balancer.firstPlacement(listed, shard), Replica.NOBODY)));
         }
         // Founders that were given different inputs get different ids, and so refuse each other.
         CRC32C crc = new CRC32C();

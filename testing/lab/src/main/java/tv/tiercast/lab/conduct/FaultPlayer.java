@@ -108,6 +108,11 @@ public final class FaultPlayer {
     private List<Node> resolve(NodeName name) {
         return switch (name.kind()) {
             case CONTROLLER -> List.of(Node.controller(name.number()));
+            case ZONE ->
+                IntStream.range(0, scenario.controllers())
+                        .filter(controller -> controller % Scenario.ZONES == name.number())
+                        .mapToObj(Node::controller)
+                        .toList();
             case LEADER_OF_SITE -> List.of(Node.controller(leaderOfSite.applyAsInt(name.number())));
             case AGENT_OF_SITE -> List.of(activeAgent(name.number()));
             case STANDBY_OF_SITE ->

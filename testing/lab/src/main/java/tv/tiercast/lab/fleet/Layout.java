@@ -38,7 +38,12 @@ public record Layout(List<Member> controllers, List<Host> hosts) {
     public static Layout of(Scenario scenario, int hostCount, int lanesPerHost, Addresses addresses) {
         List<Member> controllers = IntStream.range(0, scenario.controllers())
                 .mapToObj(Node::controller)
-                .map(node -> new Member(node.index(), addresses.next(node), addresses.next(node), addresses.next(node)))
+                .map(node -> new Member(
+                        node.index(),
+                        addresses.next(node),
+                        addresses.next(node),
+                        addresses.next(node),
+                        scenario.zoneOf(node.index())))
                 .toList();
         List<SiteSet> cutOffs = scenario.events().stream()
                 .flatMap(event -> event.action() instanceof Action.CutOff cut

@@ -22,6 +22,7 @@ import tv.tiercast.lab.video.VideoNetwork;
 import tv.tiercast.lab.wire.Wiring;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.replication.Member;
+import tv.tiercast.replication.directory.Balancer;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 
@@ -72,13 +73,14 @@ public final class ProcessFleet {
         return nodes;
     }
 
-    /** How many links the whole fleet's agents keep to each controller. */
+    /** How many links the whole fleet's agents keep to a controller on average, at least. Each dials its shard's replicas. */
     public int linksToAController() {
-        return layout.hosts().stream()
+        int diallers = layout.hosts().stream()
                 .flatMap(host -> host.agents().stream())
                 .flatMap(agent -> agent.lanes().stream())
                 .mapToInt(lane -> sizing.ownLinks() ? lane.sites().size() : 1)
                 .sum();
+        return diallers * Math.min(Balancer.REPLICAS, scenario.controllers()) / scenario.controllers();
     }
 
     Path dataOf(Node node) {

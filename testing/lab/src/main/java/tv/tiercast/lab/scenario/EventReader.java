@@ -231,9 +231,10 @@ final class EventReader {
         if (node.kind() == NodeName.Kind.STANDBY_OF_SITE && agentsPerSite == 1) {
             throw value.error("there is no standby with 'agents_per_site: 1'");
         }
-        int count = node.kind().namesSite() ? siteCount : controllers;
+        boolean isZone = node.kind() == NodeName.Kind.ZONE;
+        int count = node.kind().namesSite() ? siteCount : isZone ? Math.min(Scenario.ZONES, controllers) : controllers;
         if (node.number() >= count) {
-            String numbered = node.kind().namesSite() ? "sites" : "controllers";
+            String numbered = node.kind().namesSite() ? "sites" : isZone ? "zones" : "controllers";
             throw value.error("there is no " + node + ": " + numbered + " are numbered from 0 to " + (count - 1));
         }
         return node;

@@ -5,13 +5,14 @@ import tv.tiercast.runtime.BadInputException;
 /**
  * The process that a fault hits.
  *
- * @param number a controller's or a site's; 0 for all controllers
+ * @param number a controller's, a zone's or a site's; 0 for all controllers
  */
 public record NodeName(Kind kind, int number) {
     public static final NodeName ALL_CONTROLLERS = new NodeName(Kind.ALL_CONTROLLERS, 0);
 
     public enum Kind {
         CONTROLLER("controller-"),
+        ZONE("zone-"),
         LEADER_OF_SITE("leader-of-site-"),
         AGENT_OF_SITE("agent-of-site-"),
         STANDBY_OF_SITE("standby-of-site-"),
@@ -25,7 +26,7 @@ public record NodeName(Kind kind, int number) {
         }
 
         public boolean namesSite() {
-            return this != CONTROLLER && this != ALL_CONTROLLERS;
+            return this != CONTROLLER && this != ZONE && this != ALL_CONTROLLERS;
         }
 
         public boolean isController() {
@@ -46,7 +47,7 @@ public record NodeName(Kind kind, int number) {
                 return new NodeName(kind, Integer.parseInt(text.substring(kind.prefix.length())));
             }
         }
-        throw new BadInputException("'" + text + "' is not a node; use controller-N, leader-of-site-N,"
+        throw new BadInputException("'" + text + "' is not a node; use controller-N, zone-N, leader-of-site-N,"
                 + " agent-of-site-N, standby-of-site-N, forwarder-of-site-N or all-controllers");
     }
 

@@ -47,6 +47,9 @@ public record Scenario(
         @Nullable Video video,
         List<Event> script) {
 
+    /** The controllers are dealt round to this many data centres. */
+    public static final int ZONES = 3;
+
     /**
      * The fleet.
      *
@@ -116,6 +119,11 @@ public record Scenario(
     /** The same on every machine that has read the same seed, fleet and events. Links are left out: their paths differ. */
     public int fingerprint() {
         return List.of(seed, durationS, sites, channels, events()).toString().hashCode();
+    }
+
+    /** Empty if each controller has a data centre to itself. */
+    public String zoneOf(int controller) {
+        return controllers > ZONES ? new NodeName(NodeName.Kind.ZONE, controller % ZONES).toString() : "";
     }
 
     public SiteSet allSites() {

@@ -87,7 +87,7 @@ final class SimFleet {
     /** Gives each founder, which must be down, a new disk with a new cluster on it. */
     void createCluster(Settings first) {
         List<Member> members = IntStream.range(0, scenario.controllers())
-                .mapToObj(SimFleet::member)
+                .mapToObj(id -> member(id).inZone(scenario.zoneOf(id)))
                 .toList();
         for (Member member : members) {
             SimHost host = controllers.get(member.id());
