@@ -90,6 +90,7 @@ Read these first. They shaped the product most.
 - [sharing-a-commit](sharing-a-commit.md): A leader's shards share a thread until it is crowded, and where a controller's CPU goes.
 - [log-layout](log-layout.md): All shards share one log, so one sync serves them all.
 - [absent-replica](absent-replica.md): Two replicas pledge to ignore an absent third, so that either can restart.
+- [replicas-by-data-centre](replicas-by-data-centre.md): Controllers name their zone, and no two replicas of a shard share one.
 - [two-lost-disks](two-lost-disks.md): Empty replicas vote only on the operator's word, and what a recovery loses.
 - [voting-while-loading](voting-while-loading.md): A restarted controller votes before it has its state.
 - [longest-join](longest-join.md): Why joins took seconds after a failure, and why real-time loops lost under overload.

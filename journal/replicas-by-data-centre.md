@@ -3,7 +3,7 @@
 ## The problem
 
 The national event loses a data centre. With three controllers that is one controller. But [three did not start five million viewers](where-the-time-goes.md#five-million), and nine did.
-Nine controllers dealt their replicas round by number, so a third of the shards had two replicas in one data centre. Our first run of that size therefore killed only one of the nine, which is less than the event asks.
+Nine controllers dealt their replicas round by number, so half of the shards had two replicas in one data centre. Our first run of that size therefore killed only one of the nine, which is less than the event asks.
 
 ## What we do
 

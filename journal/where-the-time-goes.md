@@ -272,3 +272,55 @@ In the burst the mean controller computed for 2.8 cores, was in the kernel for 2
 ## A question about five million
 
 7. Does `national-event` start and recover on three controllers of eight cores, in three data centres, and what gives way first? No run of that size has had a verdict.
+
+## Five million
+
+Both runs were of `2af6ca436`, once each, on 127 site machines of 4 cores with 39,000 viewers each. The controllers had 8 cores, in three data centres 10 ms apart and 20 ms from the sites.
+
+### Three controllers do not start it
+
+After 90 s, 8,600 of 5 million viewers had been admitted (seed 59608), and we stopped the run. Each controller was to have 12,000 links.
+
+| At a controller, in that state | |
+|---|---|
+| Packets a second: in; out | 45,000 to 55,000; 32,000 to 41,000 |
+| Of those, datagrams | 14,000 to 22,000; 12,000 to 17,000 |
+| The tunnel's thread, of one core | 94 to 98% |
+| Links established; half open | 3,700 to 6,700; 4,100, which is the listener's queue |
+| Idle; stolen | 30 to 38%; 1 to 9% |
+
+**So these machines pass about 95,000 packets a second in and out together,** which is half of what I had assumed. Dials timed out and came again at a fixed pace, so most handshakes were wasted. Links that had come up were dropped as silent, and the controllers lost each other.
+Idle questions alone would be 40,000 packets a second at each of the three.
+
+### Nine do, and one kill stops two shards
+
+With nine controllers and 36 shards, each had 4,000 links. Only one of the nine was killed, since replicas were [not yet placed by data centre](replicas-by-data-centre.md). **The run broke `priority` 5,127 times, `budget` 34 times and `durable` twice,** and refused 76,096 requests as cut off. The lab doubts it as a measurement.
+
+| p50 / p99, ms | The limit | The wait | Of that: the lab's delay | To delivery | To the answer |
+|---|---|---|---|---|---|
+| All requests | 27 / 78 | 78 / 14,877 | 0.5 / 848 | 73 / 1,114 | 0.4 / 45 |
+| In calm | 25 / 77 | 50 / 1,548 | 0.2 / 383 | 48 / 709 | 0.1 / 33 |
+| In the bursts, before the fault | 31 / 80 | 83 / 705 | 0.6 / 283 | 78 / 594 | 0.4 / 41 |
+| In the burst, with the fault | 31 / 92 | 121 / 38,797 | 1.1 / 1,876 | 106 / 38,797 | 1.5 / 68 |
+| 600 links' cuts | 1.1 / 41 | 36 / 238 | | | |
+| An operator's cut of 600 sites | 27 / 78 | 139 / 8,094 | | | |
+
+| When the site machines had finished | Half | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| The first audience, s | 44 | 49 | 86 | It was 90% busy, and a controller lost 55% to its host. |
+| The kick-off's burst of 15 s, s | 15.1 | 15.2 | 16.1 | It lost 58%. |
+| Half time's burst of 10 s, s | 45 | 46 | 48 | Every machine had sites in the two stopped shards. |
+| The links' cuts, ms | 24 | 84 | 242 | It lost 44%. |
+| The operator's cut, ms | 204 | 8,040 | 8,106 | The same two shards |
+
+| Cores of the mean machine | Computing | Kernel | Disk | Idle | Stolen (most) | Threads |
+|---|---|---|---|---|---|---|
+| A controller in calm | 1.6 | 2.1 | 0.3 | 2.6 | 1.3 (3.5) | Shards 0.6, datagrams 0.3, links 0.3, the history 0.2 |
+| In the burst, with the fault | 2.6 | 2.3 | 0.2 | 2.0 | 0.9 (5.2) | Shards 0.8, the history 0.4, datagrams 0.35, links 0.3 |
+| A site machine in calm | 0.7 | 0.9 | 0.1 | 1.7 | 0.6 (2.4) | Lanes 0.55, the lab 0.36, the forwarder 0.13 |
+| In the burst, with the fault | 1.25 | 1.1 | 0.1 | 1.0 | 0.55 (2.5) | Lanes 0.83, the lab 0.46, the forwarder 0.2 |
+
+1. **Two of the 36 shards had no working leader for 38 s.** Their remaining majority included a controller that was losing two thirds of its cores to its host. It was alive, but their terms rose by about six with no leader that lasted. That set the p99 of joins and of the operator's cut, and all the `budget` findings.
+2. **The other findings were waits too.** One shard stored slowly for 37 s of the first audience. At one machine a starved standby won sites that it could not open, which made both `durable` findings.
+3. **Sites changed controller 5,331 times with no fault.** The emptied controller was ready 20 s after its start.
+4. The lab waited a minute in vain for links that nine controllers never have, and 100 s more for the last requests.
