@@ -36,7 +36,7 @@ Read these first. They shaped the product most.
 ## Where decisions are made
 
 - [catalog-as-differences](catalog-as-differences.md): The catalog and the settings are sent and stored as differences, so that no change holds up a cut.
-- [a-herd-of-handshakes](a-herd-of-handshakes.md): Beginning handshakes in turn was built, measured and dropped.
+- [a-herd-of-handshakes](a-herd-of-handshakes.md): Beginning handshakes in turn gained nothing, and why they are now begun at a fixed pace.
 - [site-as-sequencer](site-as-sequencer.md): Letting each site order its own records was built, measured and dropped.
 - [the-agent-plans](the-agent-plans.md): How the planner was fitted to the agent's clocks, standbys and lanes.
 - [controllers-keep-the-log](controllers-keep-the-log.md): Controllers store the sites' records, and answer the API without measurements.
