@@ -28,3 +28,5 @@ A listener now begins 64 handshakes a second for each core. The others wait with
 | Counting only the handshakes that succeed | Thousands are begun before the first ends. |
 
 We ran `tiercast synthetic` once on each build, with 400 sites and their standbys, three cores in all, and each site port held to 5,000 packets a second. That is too small to collapse, and the cores set the time, which was 25 s for both. Of 2,400 links, 223 had a failed dial before and 8 after, and one port dropped 4,600 packets in place of 8,400.
+
+The first version took each host's callers oldest first, so under a steady queue it reached each just as that gave up. That wasted the turn, and found a crash: Netty fails a handshake whose connection breaks at its very end, yet passes on the frames behind it, and the link then opened with no peer. Two of three controllers stopped in the first run of 1,000 sites.

@@ -10,7 +10,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -78,7 +78,11 @@ final class HandshakeQueue {
                 task.run();
             });
             loop.execute(() -> {
-                hellos.computeIfAbsent(host, unused -> new ArrayDeque<>()).add(hello);
+                Deque<Hello> line = hellos.computeIfAbsent(host, unused -> new ArrayDeque<>());
+                while (!line.isEmpty() && !line.getLast().caller.isOpen()) {
+                    line.removeLast();
+                }
+                line.addFirst(hello);
                 letIn();
             });
         }
@@ -95,8 +99,8 @@ final class HandshakeQueue {
     private final Allowance pace;
     private final ThreadPoolExecutor threads;
 
-    /** By host, with the next in turn first. */
-    private final Map<String, Queue<Hello>> hellos = new LinkedHashMap<>();
+    /** By host, with the next in turn first. Its newest caller comes first, since the oldest is about to give up. */
+    private final Map<String, Deque<Hello>> hellos = new LinkedHashMap<>();
 
     private boolean retryDue;
 
@@ -129,8 +133,8 @@ final class HandshakeQueue {
 
     private void letIn() {
         while (!hellos.isEmpty()) {
-            Map.Entry<String, Queue<Hello>> next = hellos.entrySet().iterator().next();
-            Queue<Hello> line = next.getValue();
+            Map.Entry<String, Deque<Hello>> next = hellos.entrySet().iterator().next();
+            Deque<Hello> line = next.getValue();
             Hello hello = line.element();
             if (hello.caller.isOpen() && !pace.draw(1, loop.nowMs() - startMs)) {
                 retryLater();

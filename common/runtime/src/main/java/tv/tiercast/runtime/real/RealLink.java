@@ -265,6 +265,10 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
             loop.guarded(() -> handler.onFrame(this, frame));
             return;
         }
+        if (peer == null) {
+            // Netty fails a handshake whose connection breaks at its very end, and still passes on what had come behind it.
+            throw new ProtocolException("it left during the handshake");
+        }
         if (!Arrays.equals(frame, PREFACE)) {
             writeQueued();
             String version = frame.length == PREFACE.length ? Byte.toString(frame[4]) : "unknown";

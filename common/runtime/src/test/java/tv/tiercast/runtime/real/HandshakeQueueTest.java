@@ -47,8 +47,10 @@ class HandshakeQueueTest {
         take(letIn);
         loop.pass(5);
 
-        assertThat(herd.subList(0, letIn)).allMatch(place -> place.takenMs() > 0);
-        assertThat(herd.subList(letIn, herd.size())).allMatch(place -> place.takenMs() == 0);
+        assertThat(herd.subList(BURST, BURST + herd.size() - letIn))
+                .as("the oldest of those that had to wait")
+                .allMatch(place -> place.takenMs() == 0);
+        assertThat(herd).filteredOn(place -> place.takenMs() > 0).hasSize(letIn);
     }
 
     @Test
@@ -69,15 +71,15 @@ class HandshakeQueueTest {
             call("a", "early");
         }
         take(BURST);
+        call("a", "patient");
         for (int caller = 0; caller < 1_000; caller++) {
             EmbeddedChannel gone = new EmbeddedChannel();
             queue.placeFor(gone, "a").execute(() -> done.add("gone"));
             gone.finishAndReleaseAll();
         }
-        call("a", "fresh");
         loop.pass(20);
 
-        assertThat(done.take()).isEqualTo("fresh");
+        assertThat(done.take()).isEqualTo("patient");
     }
 
     private HandshakeQueue.Place call(String host, String hello) {
