@@ -32,4 +32,9 @@ public interface BurstSender {
     default void sendLast(List<Datagram> datagrams) {
         send(datagrams, () -> {});
     }
+
+    /** Whether further bursts are under way or about to come, whose cores {@link #sendLast} would take. */
+    default boolean awaitsMore() {
+        return false;
+    }
 }

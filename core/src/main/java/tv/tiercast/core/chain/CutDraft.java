@@ -13,6 +13,7 @@ final class CutDraft {
     /** Reads only the cut's ledger and catalog. */
     void plan(SiteLimits.EarlyCut cut) {
         planned = new Planned(cut, planNow(cut));
+        int unused = planned.record.getSerializedSize(); // its rules remember that, which spares the lane
     }
 
     /** The draft if it is of this very cut, and otherwise a new plan. */

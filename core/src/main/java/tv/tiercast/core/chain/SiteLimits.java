@@ -37,7 +37,11 @@ final class SiteLimits {
 
     private record KnownFavoured(SiteTerms.Wanted settings, FavouredChannels channels) {}
 
+    /** Checking a ledger's tiers looks at every group, and an overloaded site asks in each turn. */
+    private record KnownTiers(Ledger ledger, long version, Lineup catalog) {}
+
     private final SiteWorld world;
+    private @Nullable KnownTiers knownTiers;
     private @Nullable KnownTerms known;
     private @Nullable KnownFavoured favoured;
     private Declared declared = Declared.NOTHING;
@@ -165,9 +169,12 @@ final class SiteLimits {
             return FallbackObstacle.SLOW_DISK;
         }
         Lineup own = world.catalogOf(delivered.configVersion());
-        return own != null && FallbackPlanner.knows(delivered, own)
-                ? FallbackObstacle.NO_OBSTACLE
-                : FallbackObstacle.OTHER_CATALOG;
+        if (own == null) {
+            return FallbackObstacle.OTHER_CATALOG;
+        }
+        KnownTiers asked = new KnownTiers(delivered, delivered.version(), own);
+        knownTiers = asked.equals(knownTiers) || FallbackPlanner.knows(delivered, own) ? asked : null;
+        return knownTiers != null ? FallbackObstacle.NO_OBSTACLE : FallbackObstacle.OTHER_CATALOG;
     }
 
     /** On the forwarder's clock. It goes with a cut, since either process may be paused before that is applied. */

@@ -84,10 +84,13 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         this.loop = loop;
         clock = new SiteClock(platform, loop);
         cuts = new CutsFirst(loop);
-        rounds = new CutRounds(settings.sites().size() > 1 ? platform.crew() : Crew.NONE, sites::get);
         ControllerPort port = new ControllerPort(platform.network(), loop);
         settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, port, catalogs)));
         forwarder = new ForwarderLink(clock, this);
+        rounds = new CutRounds(
+                settings.sites().size() > 1 ? platform.crew() : Crew.NONE,
+                sites::get,
+                () -> forwarder.sendNow(clock.nowMs()));
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
         id = platform.randomLong() | 1;
         pulse = new Pulse(platform.network(), settings.route(settings.forwarder()), pulses, id);

@@ -163,8 +163,18 @@ final class ForwardedSite {
         diskRefuses = false;
     }
 
-    /** Delivers and confirms an install that is now on the disk, or that the disk has failed to take. */
-    void onSaved(Link from, Install sent, InstallValidator.Accepted install, long acceptedUs, long nowUs) {
+    /**
+     * Delivers and confirms an install that is now on the disk, or that the disk has failed to take.
+     *
+     * @param cutFollows another cut's answer is about to follow, and can take this one along
+     */
+    void onSaved(
+            Link from,
+            Install sent,
+            InstallValidator.Accepted install,
+            boolean cutFollows,
+            long acceptedUs,
+            long nowUs) {
         mark(CutStage.SAVED, sent);
         long numberBefore = delivered.ledger().version();
         boolean wasReleased = delivered.isReleased();
@@ -193,8 +203,10 @@ final class ForwardedSite {
                                 .setFallbackNumber(delivered.fallbackNumber())));
         colleagues.onSaved(from, sent, install, version, savedVersion >= version, raises);
         if (InstallValidator.isEarlyCut(sent)) {
-            colleagues.sendNowToOthers(from); // so that a second copy is on its way before any viewer hears of it
-            outbox.sendNow(from); // viewers are waiting to be told
+            colleagues.putOthersAhead(from); // so that a second copy is on its way before any viewer hears of it
+            if (!cutFollows) {
+                outbox.sendNow(from); // viewers are waiting to be told
+            }
         }
         Runnable unconfirmed = plane().takeUnconfirmed();
         if (unconfirmed != null) {

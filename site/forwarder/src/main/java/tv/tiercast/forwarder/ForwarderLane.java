@@ -134,10 +134,13 @@ final class ForwarderLane {
         followLog();
         List<TableEntry> entries = new ArrayList<>();
         List<Runnable> answers = new ArrayList<>();
-        for (ForwarderCall call : calls) {
+        for (int i = 0; i < calls.size(); i++) {
+            ForwarderCall call = calls.get(i);
             ForwardedSite site = host(call.getSite());
+            boolean cutFollows = i + 1 < calls.size()
+                    && InstallValidator.isEarlyCut(calls.get(i + 1).getInstall());
             switch (call.getBodyCase()) {
-                case INSTALL -> answers.add(install(link, site, call, entries));
+                case INSTALL -> answers.add(install(link, site, call, cutFollows, entries));
                 case OPEN -> {
                     long epoch = site.validator().epoch();
                     ByteString note = site.validator().note();
@@ -252,7 +255,8 @@ final class ForwarderLane {
                         .build();
     }
 
-    private Runnable install(Link link, ForwardedSite site, ForwarderCall call, List<TableEntry> entries) {
+    private Runnable install(
+            Link link, ForwardedSite site, ForwarderCall call, boolean cutFollows, List<TableEntry> entries) {
         long acceptedUs = clockUs.getAsLong();
         Install install = call.getInstall();
 
@@ -272,7 +276,7 @@ final class ForwarderLane {
                         return;
                     }
                     durability.run();
-                    site.onSaved(link, install, accepted, acceptedUs, nowAt(site));
+                    site.onSaved(link, install, accepted, cutFollows, acceptedUs, nowAt(site));
                     if (install.hasSnapshot()) {
                         site.ownReading().onTable();
                         reviewOwnReading(site);

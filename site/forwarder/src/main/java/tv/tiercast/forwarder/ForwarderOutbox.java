@@ -3,6 +3,7 @@ package tv.tiercast.forwarder;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -29,6 +30,7 @@ final class ForwarderOutbox {
     private final LongSupplier clockUs;
     private final Map<Link, FromForwarder.Builder> frames = new LinkedHashMap<>();
     private final Map<Link, FromForwarder.Builder> unhurried = new LinkedHashMap<>();
+    private final Set<Link> ahead = new LinkedHashSet<>();
     private long gatheredBytes;
 
     ForwarderOutbox(LongSupplier clockUs) {
@@ -100,8 +102,25 @@ final class ForwarderOutbox {
         }
     }
 
+    /** What this link has been given leaves before any other link's events. */
+    void putAhead(Link link) {
+        ahead.add(link);
+    }
+
     /** Sends one link its events ahead of all other work. */
     void sendNow(Link link) {
+        sendThoseAhead();
+        write(link);
+    }
+
+    private void sendThoseAhead() {
+        if (!ahead.isEmpty()) {
+            ahead.forEach(this::write);
+            ahead.clear();
+        }
+    }
+
+    private void write(Link link) {
         FromForwarder.Builder frame = frames.remove(link);
         if (frame != null) {
             link.send(frame.setNowUs(clockUs.getAsLong()).build().toByteArray());
@@ -117,6 +136,7 @@ final class ForwarderOutbox {
     }
 
     void flush() {
+        sendThoseAhead();
         if (!frames.isEmpty()) {
             long nowUs = clockUs.getAsLong();
             frames.forEach(

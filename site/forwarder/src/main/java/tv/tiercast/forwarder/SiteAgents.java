@@ -128,10 +128,10 @@ final class SiteAgents {
         }
     }
 
-    void sendNowToOthers(Link from) {
+    void putOthersAhead(Link from) {
         for (Link follower : followers.keySet()) {
             if (!follower.equals(from)) {
-                outbox.sendNow(follower);
+                outbox.putAhead(follower);
             }
         }
     }

@@ -7,15 +7,23 @@ import java.util.function.IntFunction;
 import tv.tiercast.runtime.Crew;
 
 /**
- * Gathers the sites of a lane that have heard of a cut, and plans them together on all cores. Each cut leaves for the forwarder
- * as soon as it is planned. See journal/a-storm-on-all-cores.md.
+ * Gathers the sites of a lane that have heard of a cut, and plans them together on all cores. They leave for the forwarder
+ * a few at a time. See journal/a-storm-on-all-cores.md.
  */
 public final class CutRounds {
+    /** Each frame costs a sync, and wakes a thread in the forwarder and in every agent. So many cuts take about a millisecond. */
+    private static final int CUTS_PER_FRAME = 8;
+
     private final Crew crew;
+    private final Runnable sendNow;
     private final IntFunction<GuardedSite> sites;
     private final IntSet due = new IntLinkedOpenHashSet();
+    private boolean gathers;
+    private int unsent;
 
-    public CutRounds(Crew crew, IntFunction<GuardedSite> sites) {
+    /** @param sendNow sends what has been queued for the forwarder */
+    public CutRounds(Crew crew, IntFunction<GuardedSite> sites, Runnable sendNow) {
+        this.sendNow = sendNow;
         this.crew = crew;
         this.sites = sites;
     }
@@ -30,7 +38,24 @@ public final class CutRounds {
             List<Crew.Job> jobs =
                     due.intStream().mapToObj(site -> sites.apply(site).cut()).toList();
             due.clear();
+            gathers = jobs.size() > 1;
             crew.run(jobs);
+            gathers = false;
+            send();
+        }
+    }
+
+    /** A cut has been queued for the forwarder. */
+    void onQueued() {
+        if (++unsent == CUTS_PER_FRAME || !gathers) {
+            send();
+        }
+    }
+
+    private void send() {
+        if (unsent > 0) {
+            unsent = 0;
+            sendNow.run();
         }
     }
 }

@@ -16,8 +16,11 @@ import tv.tiercast.runtime.Loop;
  * while they are told. Chores and planning wait for that. See journal/cuts-first.md.
  */
 public final class CutsFirst {
-    /** After this long they go on, so that a slow disk or an endless run of cuts does not stop them. */
+    /** They go on once no cut has got further for this long, so that a slow disk does not stop them. */
     private static final long PATIENCE_MS = 50;
+
+    /** Nor does an endless run of cuts. */
+    private static final int MOST_PATIENCES = 3;
 
     /** Counts as a site with a cut while any burst is being sent. */
     private static final int SENDERS = -1;
@@ -27,6 +30,7 @@ public final class CutsFirst {
     private final List<Runnable> putOff = new ArrayList<>();
     private Loop.@Nullable Timer patience;
     private int bursts;
+    private boolean progressed;
 
     public CutsFirst(Loop loop) {
         this.loop = loop;
@@ -35,10 +39,15 @@ public final class CutsFirst {
     /** Takes whether a site has a cut that the forwarder has yet to answer. */
     public void note(int site, boolean underWay) {
         if (underWay) {
-            patience = cutting.isEmpty() ? loop.schedule(PATIENCE_MS, MILLISECONDS, this::release) : patience;
+            if (cutting.isEmpty()) {
+                hold(MOST_PATIENCES);
+            }
             cutting.add(site);
-        } else if (cutting.remove(site) && cutting.isEmpty()) {
-            release();
+        } else if (cutting.remove(site)) {
+            progressed = true;
+            if (cutting.isEmpty()) {
+                release();
+            }
         }
     }
 
@@ -50,13 +59,21 @@ public final class CutsFirst {
                 note(SENDERS, ++bursts > 0);
                 sender.send(datagrams, () -> {
                     whenSent.run();
-                    loop.execute(() -> note(SENDERS, --bursts > 0));
+                    loop.execute(() -> {
+                        progressed = true;
+                        note(SENDERS, --bursts > 0);
+                    });
                 });
             }
 
             @Override
             public void sendLast(List<Datagram> datagrams) {
                 sender.sendLast(datagrams);
+            }
+
+            @Override
+            public boolean awaitsMore() {
+                return holdsLane();
             }
         };
     }
@@ -72,6 +89,17 @@ public final class CutsFirst {
         } else {
             loop.schedule(0, NANOSECONDS, work); // unlike a task, a timer waits for that look
         }
+    }
+
+    private void hold(int patiences) {
+        progressed = false;
+        patience = loop.schedule(PATIENCE_MS, MILLISECONDS, () -> {
+            if (progressed && patiences > 1) {
+                hold(patiences - 1);
+            } else {
+                release();
+            }
+        });
     }
 
     private void release() {

@@ -189,7 +189,7 @@ final class StewardsWorld implements SiteWorld {
         lane.forwarder().send(call);
         if (InstallValidator.isEarlyCut(call.getInstall())) {
             CutStage.PLANNED.reachedBy(site.id);
-            lane.forwarder().sendNow(nowMs());
+            lane.rounds().onQueued();
         }
         List<SiteRecord> sent = call.getInstall().getRecordsList();
         if (!sent.isEmpty()) {

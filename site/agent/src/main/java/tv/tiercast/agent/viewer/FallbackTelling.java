@@ -52,6 +52,10 @@ final class FallbackTelling {
             return;
         }
         toldMs = told.areSent() ? toldMs : nowMs;
+        if (sender.awaitsMore()) {
+            announcer.onBehind(nowMs);
+            return;
+        }
         boolean stragglers = nowMs > toldMs && told.haveOnlyStragglers();
         if (!stragglers) {
             announcer.onBehind(nowMs);

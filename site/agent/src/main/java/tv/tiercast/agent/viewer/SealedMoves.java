@@ -55,16 +55,28 @@ final class SealedMoves {
     }
 
     private List<Move> movesOf(Ledger ledger, int[] slots, @Nullable Session[] found, Sessions sessions) {
+        @Nullable ViewerEndpoint[] endpoints = sealingEndpointsOf(found);
         List<Move> moves = new ArrayList<>(slots.length);
         for (int i = 0; i < slots.length; i++) {
             Session session = found[i];
-            ViewerEndpoint to = session == null ? null : session.endpoint();
+            ViewerEndpoint to = endpoints[i];
             // The announcer tells the others, without filling the port.
-            if (to != null && to.seals() && sessions.silentMs(session) <= AssignmentAnnouncer.MAYBE_DARK_MS) {
+            if (session != null && to != null && sessions.silentMs(session) <= AssignmentAnnouncer.MAYBE_DARK_MS) {
                 moves.add(new Move(session, to, assignmentAt(ledger, slots[i])));
             }
         }
         return moves;
+    }
+
+    /** In a loop that does nothing else, the waits for their memory overlap. */
+    private static @Nullable ViewerEndpoint[] sealingEndpointsOf(@Nullable Session[] sessions) {
+        @Nullable ViewerEndpoint[] endpoints = new ViewerEndpoint[sessions.length];
+        for (int i = 0; i < sessions.length; i++) {
+            Session session = sessions[i];
+            ViewerEndpoint to = session == null ? null : session.endpoint();
+            endpoints[i] = to != null && to.seals() ? to : null;
+        }
+        return endpoints;
     }
 
     private Assignment assignmentAt(Ledger ledger, int slot) {

@@ -51,6 +51,21 @@ class PlanningTurnsTest extends HandLoop {
     }
 
     @Test
+    void aStormThatGetsFurtherHoldsPlanningForThreePatiencesAtMost() {
+        cuts.note(0, true);
+        want(1, 1);
+        for (int site = 1; site <= 3; site++) {
+            assertThat(cuts.holdsLane()).isTrue();
+            cuts.note(site, true);
+            cuts.note(site, false);
+            timers.remove().run();
+        }
+
+        assertThat(cuts.holdsLane()).isFalse();
+        assertThat(finish()).contains("1");
+    }
+
+    @Test
     void nothingIsPlannedUntilTheLastCutIsAnswered() {
         cuts.note(1, true);
         cuts.note(2, true);
