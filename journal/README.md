@@ -90,6 +90,7 @@ Read these first. They shaped the product most.
 - [sharing-a-commit](sharing-a-commit.md): A leader's shards share a thread until it is crowded, and where a controller's CPU goes.
 - [log-layout](log-layout.md): All shards share one log, so one sync serves them all.
 - [absent-replica](absent-replica.md): Two replicas pledge to ignore an absent third, so that either can restart.
+- [replicas-by-data-centre](replicas-by-data-centre.md): Controllers name their zone, and no two replicas of a shard share one.
 - [two-lost-disks](two-lost-disks.md): Empty replicas vote only on the operator's word, and what a recovery loses.
 - [voting-while-loading](voting-while-loading.md): A restarted controller votes before it has its state.
 - [longest-join](longest-join.md): Why joins took seconds after a failure, and why real-time loops lost under overload.
@@ -252,6 +253,7 @@ Read these first. They shaped the product most.
 - [checking-one-path](checking-one-path.md): Allowances that had outlived their reason were taken out.
 - [the-agents-tests-on-the-chain](the-agents-tests-on-the-chain.md): The agent's tests ran on both ways of planning until one was deleted.
 - [judging-the-checks](judging-the-checks.md): A second reader's verdict on each check that could not fail, or had been changed.
+- [tests-on-the-new-record-path](tests-on-the-new-record-path.md): Fault tests that had been loosened were put back or replaced, and forwarders of 0.5.0 are refused.
 - [the-labs-cost](the-labs-cost.md): What the lab's viewers cost, and when a run is no measurement.
 - [the-labs-table](the-labs-table.md): How a run measures its own limit, phases and machines.
 - [a-link-for-each-site](a-link-for-each-site.md): How the lab gives the controllers a real fleet's 6,000 links without a thread for each.
