@@ -266,7 +266,8 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
             return;
         }
         if (peer == null) {
-            // Netty fails a handshake whose connection breaks at its very end, and still passes on what had come behind it.
+            // Netty fails a handshake whose connection breaks at its very end, and still passes on what had come behind
+            // it.
             throw new ProtocolException("it left during the handshake");
         }
         if (!Arrays.equals(frame, PREFACE)) {
