@@ -162,6 +162,23 @@ class SuccessionTest {
         assertThat(cluster.takeLongestGapMs()).isLessThanOrEqualTo(25);
     }
 
+    @Test
+    void aRestartedReplicaThatWinsByItsLogPassesTheShardOnAtOnce() {
+        ReplicationCluster cluster = ReplicationCluster.started(3, 3, 1);
+        cluster.awaitSettled(0);
+        cluster.run(20_000);
+        cluster.machine(2).restart();
+        cluster.run(3_000);
+        cluster.world.network().partition(cluster.machine(0), cluster.machine(1));
+        cluster.run(200);
+        cluster.takeLongestGapMs();
+        cluster.machine(0).kill();
+        cluster.run(100);
+
+        assertThat(cluster.leader(0)).isEqualTo(1);
+        assertThat(cluster.takeLongestGapMs()).isLessThanOrEqualTo(30);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aSlowNodeIsNotHandedItsShardsBack(boolean slowLink) {

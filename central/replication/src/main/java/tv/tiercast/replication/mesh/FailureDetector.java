@@ -14,8 +14,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
  *
  * <p>The thread that sends a peer's pulse may be alone in waiting for a core, so the peer's other frames count too.
  *
- * <p>A peer is always given the patience that its {@link RecentSilences} have earned. While an operator's cut waits for a
- * leader it is given no more, since a false alarm then costs less than a late one.
+ * <p>A peer is given the patience that its {@link RecentSilences} have earned. While an operator's cut waits for a
+ * leader it is given only its usual silence, since a false alarm then costs less than a late one.
  */
 final class FailureDetector {
     static final int TICK_MS = 5;
@@ -165,8 +165,9 @@ final class FailureDetector {
         for (Peer peer : peers.values()) {
             creditFrames(peer);
             peer.silences.forgetOld(ticks);
-            long patience =
-                    Math.max(ticks < urgentUntilTick ? URGENT_SILENT_TICKS : SILENT_TICKS, peer.silences.earnedTicks());
+            long patience = ticks < urgentUntilTick
+                    ? Math.max(URGENT_SILENT_TICKS, peer.silences.usualTicks())
+                    : Math.max(SILENT_TICKS, peer.silences.earnedTicks());
             if (peer.up && ticks - peer.inTouchAtTick > patience) {
                 peer.up = false;
                 changed = true;

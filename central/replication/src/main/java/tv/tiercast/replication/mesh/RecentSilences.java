@@ -22,10 +22,16 @@ final class RecentSilences {
 
     private final Queue<Silence> silences = new ArrayDeque<>();
     private volatile long earnedTicks;
+    private long usualTicks;
 
     /** Any thread may call it. */
     long earnedTicks() {
         return earnedTicks;
+    }
+
+    /** The same without the margin: a longer silence is rare, though it may be no fault. */
+    long usualTicks() {
+        return usualTicks;
     }
 
     void add(long ticks, long endedAtTick) {
@@ -52,6 +58,7 @@ final class RecentSilences {
                 .findFirst()
                 .orElse(0L);
         long usual = longestFirst.size() > POSSIBLE_FAULTS ? longestFirst.get(POSSIBLE_FAULTS) : 0;
+        usualTicks = Math.min(MOST_TICKS, Math.max(harmless, usual));
         earnedTicks = Math.min(MOST_TICKS, Math.max(harmless, MARGIN * (usual - UNREMARKABLE_TICKS)));
     }
 }

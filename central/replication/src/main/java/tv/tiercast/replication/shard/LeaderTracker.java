@@ -63,7 +63,7 @@ final class LeaderTracker {
     }
 
     /** A leader that is behind learns the newer term from the answer. */
-    void onBeat(int from, int term, Beat newest, boolean lacksClients) {
+    void onBeat(int from, int term, Beat newest) {
         if (term >= shard.raft.term()) {
             shard.raft.follow(term, from);
             beat = newest;
@@ -76,7 +76,7 @@ final class LeaderTracker {
                 .setCommit(shard.raft.commitIndex())
                 .setServed(served())
                 .setLoading(shard.loader.isLoading())
-                .setLacksClients(lacksClients)
+                .setLacksClients(shard.lacksClients())
                 .setCold(shard.isCold())
                 .setBeatSentMs(newest.getSentMs())
                 .setSyncUs(log.lastSyncNanos() / 1_000);

@@ -36,7 +36,7 @@ final class Leadership {
         beatMs = shard.nowMs();
         progressMs = beatMs;
         followMembers();
-        if (shard.loader.isLoading()) {
+        if (shard.loader.isLoading() || shard.lacksClients()) {
             beat(); // the answers tell who could take over
         }
     }

@@ -89,15 +89,22 @@ final class LeadershipTransfer {
                 .min(Comparator.comparing(shard.slowness::isSlow).thenComparing(shard::rank));
     }
 
-    /** A replica that is loading wins if it alone has the last entry, but another can serve sooner. */
-    private Optional<Integer> loadedFollower() {
-        boolean behind = shard.loader.isBehind();
-        if (!shard.loader.isLoading()) {
+    /** A replica that has just started wins if it alone has the last entry, but another can serve sooner. */
+    private Optional<Integer> readierFollower() {
+        if (!shard.loader.isLoading() && !shard.lacksClients()) {
             return Optional.empty();
         }
-        return candidates(0)
-                .filter(id -> !follower(id).isLoading() && (behind || (mayLead(id) && isQuick(id, 0))))
-                .min(Comparator.comparing(shard::rank));
+        return candidates(0).filter(this::isReadier).min(Comparator.comparing(shard::rank));
+    }
+
+    private boolean isReadier(int id) {
+        if (follower(id).isLoading()) {
+            return false;
+        }
+        // A cold leader reads answers late, so it cannot tell how quick the follower is.
+        boolean hasTheClients = shard.lacksClients() && !follower(id).lacksClients() && !shard.slowness.isSlow(id);
+        return shard.loader.isBehind()
+                || (mayLead(id) && (hasTheClients || (shard.loader.isLoading() && isQuick(id, 0))));
     }
 
     private boolean mayLead(int id) {
@@ -127,7 +134,7 @@ final class LeadershipTransfer {
     /** Called after every step. */
     void proceed() {
         if (!isUnderWay() && (shard.loader.isBehind() || shard.nowMs() - electedMs <= JUST_ELECTED_MS)) {
-            loadedFollower().ifPresent(this::begin);
+            readierFollower().ifPresent(this::begin);
         }
         FollowerProgress follower = followers.get(heir);
         if (follower == null || told) {
@@ -142,7 +149,7 @@ final class LeadershipTransfer {
 
     /** Among controllers that started together, none is better than the heir. */
     private boolean isWarm(FollowerProgress candidate, long forMs) {
-        return (candidate.loadedMs() >= forMs && !candidate.lacksClients() && (!candidate.isCold() || shard.isCold()))
+        return (candidate.loadedMs() >= forMs && (!candidate.lacksClients() || shard.lacksClients()) && (!candidate.isCold() || shard.isCold()))
                 || shard.loader.isLoading();
     }
 

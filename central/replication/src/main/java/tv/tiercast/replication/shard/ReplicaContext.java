@@ -1,6 +1,7 @@
 package tv.tiercast.replication.shard;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.Replica;
@@ -29,13 +30,15 @@ final class ReplicaContext {
     final DiskWatch disk;
     final boolean hadState;
     final Slowness slowness = new Slowness(this);
+    private final BooleanSupplier lacksClients;
     private long nowMs;
     private long listenedMs;
     private long tickedAtMs;
     private long stalledAtMs = -AFTER_STALL_MS;
 
     ReplicaContext(
-            int number, Loop loop, ReplicaHost host, RaftCore raft, Loader loader, DiskWatch disk, boolean hadState) {
+            int number, Loop loop, ReplicaHost host, RaftCore raft, Loader loader, DiskWatch disk, boolean hadState, BooleanSupplier lacksClients) {
+        this.lacksClients = lacksClients;
         this.number = number;
         this.loop = loop;
         this.host = host;
@@ -77,9 +80,9 @@ final class ReplicaContext {
         return hadState && nowMs < COLD_MS;
     }
 
-    /** Whether it is so cold that even another cold replica would lead better, since its sites are still shaking hands. */
-    boolean isFresh() {
-        return hadState && nowMs < FRESH_MS;
+    /** Whether even a cold replica would lead better, since this one's clients are still shaking hands. */
+    boolean lacksClients() {
+        return (hadState && nowMs < FRESH_MS) || lacksClients.getAsBoolean();
     }
 
     /** Whether its loop has lately stood still, as on a machine that is short of CPU. */

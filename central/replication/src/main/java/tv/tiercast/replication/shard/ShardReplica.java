@@ -73,7 +73,7 @@ public final class ShardReplica implements Replica {
         effects = new RaftEffectRunner(host, loop, log, loader);
         raft = new RaftCore(number, host.self(), stored.checkpoint(), effects);
         boolean hadState = !stored.chunks().isEmpty() || stored.checkpoint().getLaterCount() > 0;
-        shard = new ReplicaContext(number, loop, host, raft, loader, store.watch(), hadState);
+        shard = new ReplicaContext(number, loop, host, raft, loader, store.watch(), hadState, this::lacksClients);
         absencePledges =
                 new AbsencePledges(shard, log, stored.checkpoint().getPledges(), random, this::store, this::floor);
         startup = new StartupRule(shard, absencePledges, random.nextLong());
@@ -247,6 +247,10 @@ public final class ShardReplica implements Replica {
         return startup.isDone() && !succession.hasVote() && leader() == NOBODY;
     }
 
+    private boolean lacksClients() {
+        return machine.lacksClients();
+    }
+
     private Position floor() {
         return startup.floor();
     }
@@ -275,7 +279,7 @@ public final class ShardReplica implements Replica {
                 leaderTracker.onHeard(from);
             }
             case APPEND_ACK, APPEND_REJECT, BEAT_ACK -> onFollowerAnswer(from, message);
-            case BEAT -> leaderTracker.onBeat(from, term, message.getBeat(), machine.lacksClients());
+            case BEAT -> leaderTracker.onBeat(from, term, message.getBeat());
             case SNAPSHOT_PART -> incoming.gather(message).ifPresent(chunks -> install(from, message, chunks));
             case VACANCY -> onVacancy(from, message);
             case VOTE_REQUEST -> onVoteRequest(from, message);

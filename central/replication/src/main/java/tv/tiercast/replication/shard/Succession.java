@@ -161,11 +161,12 @@ final class Succession {
                 .setCanStand(canStand() && isMajorityUp(voter -> true) && !awaits(backed))
                 .setReluctant(shard.loader.isLoading()
                         || shard.isCold()
+                        || shard.lacksClients()
                         || shard.hasJustStalled()
                         || lastLeader == Replica.NOBODY
                         || shard.slowness.isSlow(shard.self()))
                 .setLoading(shard.loader.isLoading())
-                .setFresh(shard.isFresh())
+                .setFresh(shard.lacksClients())
                 .build();
         Report report = new Report(shard.raft.term(), vacancy, shard.nowMs());
         if (!report.equals(sent)) {

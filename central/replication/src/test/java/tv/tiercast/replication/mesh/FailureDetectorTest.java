@@ -44,11 +44,11 @@ class FailureDetectorTest {
     }
 
     @Test
-    void urgentWorkTakesNoPatienceFromAPeerThatKeepsStalling() {
+    void urgentWorkLeavesAPeerThatKeepsStallingItsUsualSilence() {
         detector.onPulseOpened(1);
         comeBackAfter(60, 60, 60);
         detector.onUrgentWork();
-        assertThat(msUntilDown()).isEqualTo(205);
+        assertThat(msUntilDown()).isEqualTo(65);
     }
 
     @Test

@@ -164,7 +164,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         if (!onLink) {
             path.send(bytes);
         }
-        if (link != null && (inDoubt || onLink)) {
+        if (link != null && (onLink || (inDoubt && !(frame.hasQuestion() && owesAnswer(nowMs))))) {
             link.send(bytes, frame.hasQuestion() ? Precedence.AHEAD : Precedence.IN_TURN);
             if (frame.hasQuestion()) {
                 progress.onAsked(nowMs);
@@ -242,11 +242,16 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         long patienceMs = SiteProtocol.ASK_MS + echoes.roundTrips().newestMs();
         if (nowMs - Math.max(progress.unansweredSinceMs(), clock.runningSinceMs(nowMs)) > UNANSWERED_MS) {
             link.abort();
-        } else if (progress.isQuestionDue(owesCatalog, patienceMs, nowMs)) {
+        } else if (progress.isQuestionDue(owesCatalog, patienceMs, nowMs) && !owesAnswer(nowMs)) {
             ask(true, nowMs);
         } else if (nowMs - echoes.unansweredSinceMs() > patienceMs) {
             askUnlessWithin(SiteProtocol.ASK_MS, nowMs); // so that its return is noticed
         }
+    }
+
+    /** A link loses nothing, so behind a question that is overdue there, another only adds to what the controller must catch up on. */
+    private boolean owesAnswer(long nowMs) {
+        return nowMs - progress.unansweredSinceMs() > echoes.roundTrips().newestMs() + STALL_MS;
     }
 
     void askUnlessWithin(long gapMs, long nowMs) {

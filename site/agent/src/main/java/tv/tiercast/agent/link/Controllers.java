@@ -366,9 +366,13 @@ public final class Controllers {
                 .orElseGet(() -> dial(address));
     }
 
+    private boolean areAllPathsLate() {
+        return links.stream().allMatch(link -> link.path.isLate());
+    }
+
     private ControllerLink dial(Address address) {
         ControllerLink link =
-                new ControllerLink(address, clock, new DatagramPath(network, port.socket, clock, loss), this);
+                new ControllerLink(address, clock, new DatagramPath(network, port.socket, clock, loss, this::areAllPathsLate), this);
         link.dial(
                 network,
                 new Redialer(

@@ -2,9 +2,14 @@ package tv.tiercast.agent.link;
 
 import tv.tiercast.protocol.SiteProtocol;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * Whether datagrams get to one controller and back in time. All that is posted gets an answer, and that names the newest
  * counter which the controller has seen. Any other datagram proves nothing, since it may answer a copy on the link.
+ *
+ * <p>A copy costs a controller several times what a datagram does. So one that is late alone gets none for as long as it answers at
+ * all, since it is most likely behind with its work, and the other replicas stand in for it. See journal/copies-feed-an-overload.md.
  */
 final class DatagramDoubt {
     /**
@@ -15,6 +20,9 @@ final class DatagramDoubt {
 
     private static final long LONGEST_USUAL_WAIT_MS = 1_000;
 
+    /** A path that alone has brought nothing for so long is blocked. */
+    private static final long BLOCKED_ALONE_MS = 1_500;
+
     /** The link has spoken after so many datagrams in a row that were in doubt. */
     private static final int MISSED_IF_LASTING = 16;
 
@@ -23,6 +31,7 @@ final class DatagramDoubt {
 
     private static final int REMEMBERED = Integer.SIZE;
 
+    private final BooleanSupplier allAreLate;
     private final long[] sentMs = new long[REMEMBERED];
     private final int[] sentBytes = new int[REMEMBERED];
     private long sent;
@@ -31,6 +40,7 @@ final class DatagramDoubt {
     /** When the oldest was sent that the controller has not seen, if there is one. */
     private long unseenSinceMs;
 
+    private long heardMs;
     private long longestWaitMs;
     private boolean sentSinceLinkSpoke;
     private int missed;
@@ -39,6 +49,11 @@ final class DatagramDoubt {
     // Of those that were lost since one as large as the smallest of them has passed.
     private int lost;
     private int leastLostBytes = Integer.MAX_VALUE;
+
+    /** @param allAreLate whether the paths to all the lane's controllers are {@link #isLate} */
+    DatagramDoubt(BooleanSupplier allAreLate) {
+        this.allAreLate = allAreLate;
+    }
 
     void onSent(long counter, int bytes, long nowMs) {
         unseenSinceMs = seen == sent ? nowMs : unseenSinceMs;
@@ -52,6 +67,7 @@ final class DatagramDoubt {
         if (counter <= seen || counter > sent) {
             return;
         }
+        heardMs = nowMs;
         // A wait that the link has beaten is the path's, and not the controller's.
         long waitMs = missed > 0 ? 0 : Math.min(LONGEST_USUAL_WAIT_MS, nowMs - unseenSinceMs);
         longestWaitMs = Math.max(longestWaitMs * 3 / 4, waitMs);
@@ -64,7 +80,7 @@ final class DatagramDoubt {
     }
 
     void onLinkSpoke(long nowMs) {
-        if (sentSinceLinkSpoke && isOverdue(nowMs)) {
+        if (sentSinceLinkSpoke && isAtFault(nowMs)) {
             firstMissedMs = missed == 0 ? nowMs : firstMissedMs;
             missed = Math.min(MISSED_IF_LASTING, missed + 1);
             longestWaitMs = 0;
@@ -73,7 +89,11 @@ final class DatagramDoubt {
     }
 
     boolean standsFor(int bytes, long nowMs) {
-        return seen == 0 || isOverdue(nowMs) || (lost >= LOST_IF_TOO_LARGE && bytes >= leastLostBytes);
+        return seen == 0 || isAtFault(nowMs) || (lost >= LOST_IF_TOO_LARGE && bytes >= leastLostBytes);
+    }
+
+    boolean isLate(long nowMs) {
+        return seen == 0 || isOverdue(nowMs);
     }
 
     boolean hasLasted(long nowMs) {
@@ -89,6 +109,15 @@ final class DatagramDoubt {
             lost = 0;
             leastLostBytes = Integer.MAX_VALUE;
         }
+    }
+
+    /** Whether the path is, and not the controller. */
+    private boolean isAtFault(long nowMs) {
+        return isOverdue(nowMs)
+                && (seen == 0
+                        || missed > 0
+                        || nowMs - Math.max(heardMs, unseenSinceMs) > BLOCKED_ALONE_MS
+                        || allAreLate.getAsBoolean());
     }
 
     private boolean isOverdue(long nowMs) {

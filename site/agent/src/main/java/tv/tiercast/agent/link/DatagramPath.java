@@ -1,6 +1,7 @@
 package tv.tiercast.agent.link;
 
 import java.net.InetSocketAddress;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.site.DatagramKeys;
 import tv.tiercast.runtime.DatagramPort;
@@ -23,13 +24,16 @@ final class DatagramPath {
     private final DatagramPort port;
     private final SiteClock clock;
     private final ControlLoss loss;
+    private final BooleanSupplier allAreLate;
     private @Nullable Keys keys;
     private boolean ofFormerLink;
     private long cookie;
     private long cookieMs;
-    private DatagramDoubt doubt = new DatagramDoubt();
+    private DatagramDoubt doubt;
 
-    DatagramPath(Network network, DatagramPort port, SiteClock clock, ControlLoss loss) {
+    DatagramPath(Network network, DatagramPort port, SiteClock clock, ControlLoss loss, BooleanSupplier allAreLate) {
+        this.allAreLate = allAreLate;
+        this.doubt = new DatagramDoubt(allAreLate);
         this.network = network;
         this.port = port;
         this.clock = clock;
@@ -54,7 +58,7 @@ final class DatagramPath {
         keys = null;
         cookie = 0;
         cookieMs = 0;
-        doubt = new DatagramDoubt();
+        doubt = new DatagramDoubt(allAreLate);
     }
 
     /** The keys serve on until the new link has brought its own, which takes long on a congested uplink. */
@@ -79,6 +83,11 @@ final class DatagramPath {
     /** Whether a frame of this size should take the link too. */
     boolean isInDoubt(int bytes) {
         return ofFormerLink || doubt.standsFor(bytes, clock.nowMs());
+    }
+
+    /** Whether it passes no datagrams in time, as far as is known. */
+    boolean isLate() {
+        return doubt.isLate(clock.nowMs());
     }
 
     /** See {@link ControlLoss#isUnderWay}. */

@@ -70,6 +70,36 @@ class BlockedDatagramsTest {
     }
 
     @Test
+    void theLinkServesAsWellIfOnlyTheLeadersPortIsBlocked() {
+        JsonNode summary = play(
+                ZAPPING,
+                world -> world.network()
+                        .tapDatagrams((from, to, bytes) -> to.name().equals("controller-0") ? null : bytes));
+
+        assertServedByTheLink(summary);
+    }
+
+    @Test
+    void aControllerThatIsBehindWithItsDatagramsGetsNoCopiesOnItsLinks() {
+        List<FromSite> copies = new ArrayList<>();
+        play(ZAPPING, world -> {
+            world.machines().stream()
+                    .filter(machine -> machine.name().equals("controller-0"))
+                    .forEach(machine -> machine.starveLoops("datagrams", Duration.ofMillis(400)));
+            world.network().tapLinks((from, to, frame) -> {
+                if (isDownwards(to, from) && to.name().equals("controller-0")) {
+                    messagesOf(frame).stream().filter(FromSite::hasAppend).forEach(copies::add);
+                }
+                return frame;
+            });
+        });
+
+        System.out.println("COPIES " + copies.size());
+        assertThat(copies).hasSizeLessThan(10);
+        assertThat(concerns).doesNotContain("datagrams_blocked");
+    }
+
+    @Test
     void aSoundPathRaisesNoAlarm() {
         play(ZAPPING, world -> {});
 
