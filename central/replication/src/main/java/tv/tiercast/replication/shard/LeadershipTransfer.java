@@ -149,7 +149,9 @@ final class LeadershipTransfer {
 
     /** Among controllers that started together, none is better than the heir. */
     private boolean isWarm(FollowerProgress candidate, long forMs) {
-        return (candidate.loadedMs() >= forMs && (!candidate.lacksClients() || shard.lacksClients()) && (!candidate.isCold() || shard.isCold()))
+        return (candidate.loadedMs() >= forMs
+                        && (!candidate.lacksClients() || shard.lacksClients())
+                        && (!candidate.isCold() || shard.isCold()))
                 || shard.loader.isLoading();
     }
 

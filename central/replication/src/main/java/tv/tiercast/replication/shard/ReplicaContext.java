@@ -37,7 +37,14 @@ final class ReplicaContext {
     private long stalledAtMs = -AFTER_STALL_MS;
 
     ReplicaContext(
-            int number, Loop loop, ReplicaHost host, RaftCore raft, Loader loader, DiskWatch disk, boolean hadState, BooleanSupplier lacksClients) {
+            int number,
+            Loop loop,
+            ReplicaHost host,
+            RaftCore raft,
+            Loader loader,
+            DiskWatch disk,
+            boolean hadState,
+            BooleanSupplier lacksClients) {
         this.lacksClients = lacksClients;
         this.number = number;
         this.loop = loop;

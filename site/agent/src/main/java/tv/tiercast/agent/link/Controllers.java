@@ -371,8 +371,8 @@ public final class Controllers {
     }
 
     private ControllerLink dial(Address address) {
-        ControllerLink link =
-                new ControllerLink(address, clock, new DatagramPath(network, port.socket, clock, loss, this::areAllPathsLate), this);
+        ControllerLink link = new ControllerLink(
+                address, clock, new DatagramPath(network, port.socket, clock, loss, this::areAllPathsLate), this);
         link.dial(
                 network,
                 new Redialer(

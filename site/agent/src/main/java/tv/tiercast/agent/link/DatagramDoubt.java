@@ -1,8 +1,7 @@
 package tv.tiercast.agent.link;
 
-import tv.tiercast.protocol.SiteProtocol;
-
 import java.util.function.BooleanSupplier;
+import tv.tiercast.protocol.SiteProtocol;
 
 /**
  * Whether datagrams get to one controller and back in time. All that is posted gets an answer, and that names the newest
