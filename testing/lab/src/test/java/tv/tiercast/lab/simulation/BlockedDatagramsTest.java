@@ -94,8 +94,7 @@ class BlockedDatagramsTest {
             });
         });
 
-        System.out.println("COPIES " + copies.size());
-        assertThat(copies).hasSizeLessThan(10);
+        assertThat(copies).isEmpty();
         assertThat(concerns).doesNotContain("datagrams_blocked");
     }
 

@@ -3,12 +3,14 @@ package tv.tiercast.lab.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimNetwork;
 import tv.tiercast.simulator.World;
 
 /** The controllers stop hearing a site's owner. */
@@ -20,6 +22,7 @@ class UnheardOwnerTest {
     private static final long UNHEARD_FROM_MS = 12_000;
 
     private Machine leader;
+    private SimNetwork.Partition mute;
     private long takenOverMs = Long.MAX_VALUE;
 
     @Test
@@ -49,11 +52,11 @@ class UnheardOwnerTest {
                 leader.pause();
                 leader = null;
             }
-            if (losesForwarder
-                    && sinceMs >= 0
-                    && takenOverMs == Long.MAX_VALUE
-                    && from.name().equals("forwarder-0")) {
-                return null;
+            // A link loses no frame and stays open, so the forwarder's are held up and not dropped.
+            if (losesForwarder && sinceMs >= 0 && mute == null && from.name().equals("forwarder-0")) {
+                mute = world.network().blockOneWay(List.of(from), world.machines());
+            } else if (mute != null && takenOverMs != Long.MAX_VALUE) {
+                mute.heal();
             }
             return sinceMs >= 0 && from.name().equals("agent-0") && to.name().startsWith("controller") ? null : frame;
         });
