@@ -37,5 +37,7 @@ public enum Mix {
     /** Channels get least priorities and reserved tiers, in regions and for a time, under budgets that often bind. */
     CHANNELS,
     /** Uplinks shrink with no reading, and feeds lose packets, so that forwarders must infer what gets through. */
-    CONGESTION
+    CONGESTION,
+    /** A programme ends in a shortage, while stores take seconds and agents and viewers stall. The checker is not told. */
+    STARVED
 }

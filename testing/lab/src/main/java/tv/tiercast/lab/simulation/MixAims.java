@@ -32,6 +32,7 @@ final class MixAims {
                     case CHANNELS -> Set.of(Check.FAVOURED_CHANNELS, Check.OWED_RESERVE, Check.PARKING_WITHOUT_A_CUT);
                     case PACKAGES -> Set.of(Check.ENTITLEMENT, Check.STOP);
                     case CONGESTION -> Set.of(Check.INFERRED_READING, Check.LOWERING_BY_CUT);
+                    case STARVED -> Set.of(Check.LOWERING, Check.ROOM_OF_THE_WAITING);
                     case STEADY -> Set.of(Check.STEADY_STATE);
                 });
         if (mix == Mix.DEFAULT) {

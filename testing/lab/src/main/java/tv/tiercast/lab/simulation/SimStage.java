@@ -19,7 +19,7 @@ import tv.tiercast.simulator.World;
 
 /** Plays a scenario's faults on simulated machines. */
 final class SimStage implements Stage {
-    private static final Duration USUAL_SYNC = Duration.ofNanos(500_000);
+    static final Duration USUAL_SYNC = Duration.ofNanos(500_000);
 
     /** With a whole core. A node that is not held to a share takes no time at all. */
     private static final double TASK_MS = 0.1;

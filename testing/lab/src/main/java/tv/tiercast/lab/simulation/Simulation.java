@@ -47,6 +47,9 @@ import tv.tiercast.simulator.World;
  * own audience, conductor and checker. Safety is checked under the faults, and progress after them.
  */
 public final class Simulation {
+    /** The machine of the viewers. */
+    static final String AUDIENCE = "audience";
+
     private static final Address RUNNER = Address.loopback(7900);
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -127,7 +130,7 @@ public final class Simulation {
                     new AudienceCoordinator(runner, loop, RUNNER, scenario, 1, store, audience);
             await("the new cluster is ready", () -> fleet.ailments().isEmpty());
             new ShareNode(
-                    monitor("audience"),
+                    monitor(AUDIENCE),
                     new ShareSettings("all", scenario, fleet.routes(), masterKey, RUNNER, 1),
                     null);
             await("the first audience has joined", audience::ready);

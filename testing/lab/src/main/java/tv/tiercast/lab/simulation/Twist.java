@@ -31,7 +31,9 @@ public record Twist(Kind kind, double atS, double forS, int pick) {
         /** A channel gets a least priority or a reserved tier, perhaps a little later, and mostly for a time. */
         CHANNEL_RULE,
         /** The operator ends a viewer's session. */
-        STOP
+        STOP,
+        /** Machines lose their cores and disks in spells. See {@link Starvation}. */
+        STARVATION
     }
 
     boolean losesHistory() {

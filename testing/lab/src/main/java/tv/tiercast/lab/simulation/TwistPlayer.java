@@ -91,6 +91,7 @@ final class TwistPlayer {
                 yield () -> {};
             }
             case EARLY_BACKUP -> () -> {};
+            case STARVATION -> new Starvation(world, fleet, log).begin(pick);
             case STALLS -> stallOften();
             case MEMBERSHIP_CHANGE, MEMBER_GONE -> {
                 // There is one spare controller.
