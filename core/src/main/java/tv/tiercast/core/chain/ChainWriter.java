@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -42,6 +43,7 @@ final class ChainWriter implements Tenure {
     private final TailInstaller installer;
     private final SitePlanner planner = new SitePlanner();
     private final SwitchRoom room = new SwitchRoom();
+    private final OwedRides rides;
     private final TailRiders riders = new TailRiders();
     /** The last turn ended with work left, which has gathered long enough. */
     private boolean interrupted;
@@ -55,6 +57,7 @@ final class ChainWriter implements Tenure {
         this.parts = parts;
         this.world = parts.world();
         this.appender = appender;
+        this.rides = new OwedRides(world);
         this.chain = new Chain(opened);
         this.installer = new TailInstaller(parts, appender, chain, room);
         this.owesRecord = parts.copy().staysDoubted();
@@ -120,8 +123,9 @@ final class ChainWriter implements Tenure {
         if (riders.room(chain) == 0 || room.triesAMove()) {
             return Long.MAX_VALUE;
         }
-        if (world.nowMs() < installer.takesDeadlinesAtMs()) {
-            return installer.takesDeadlinesAtMs();
+        long waitsUntilMs = Math.max(installer.takesDeadlinesAtMs(), rides.waitsUntilMs());
+        if (world.nowMs() < waitsUntilMs) {
+            return waitsUntilMs;
         }
         if (requests >= FULL_BATCH) {
             return interrupted ? 0 : appender.gathersUntilMs();
@@ -209,12 +213,14 @@ final class ChainWriter implements Tenure {
     }
 
     private SiteRecord.@Nullable Builder plan(Work work, Lineup catalog) {
-        SiteRecord.Builder record = plansBlind
-                ? planBlind(work, catalog)
-                : planner.plan(chain.end(), catalog, world.measurements(), work, world.nowMs());
-        return plansBlind || world.outlastsReports()
-                ? MissedRides.avoid(record, work, chain.end(), less -> planBlind(less, catalog))
-                : record;
+        Function<Work, SiteRecord.@Nullable Builder> blind = less -> planBlind(less, catalog);
+        return plansBlind
+                ? rides.avoid(blind.apply(work), work, chain.end(), blind)
+                : rides.plan(
+                        work,
+                        chain.end(),
+                        () -> planner.plan(chain.end(), catalog, world.measurements(), work, world.nowMs()),
+                        blind);
     }
 
     private SiteRecord.@Nullable Builder planBlind(Work work, Lineup catalog) {

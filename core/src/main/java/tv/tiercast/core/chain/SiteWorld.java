@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.core.link.SecondLook;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
@@ -86,9 +87,14 @@ public interface SiteWorld {
         return 0;
     }
 
-    /** Whether storing takes so long that the {@link #measurements} lack reports which a plan needs. */
-    default boolean outlastsReports() {
-        return false;
+    /** How much younger than usual the reports behind a plan must be, to outlast its storing. */
+    default long surveyAheadMs() {
+        return 0;
+    }
+
+    /** Of a viewer that a plan would lower. */
+    default SecondLook lookAgain(long viewer) {
+        return SecondLook.NOTHING;
     }
 
     /** A moment of site time on the forwarder's clock. */

@@ -417,6 +417,34 @@ public final class LinkFilter extends LossWindow {
         return held(ladderKbps, offerKbps, allowed, lossPpm, count);
     }
 
+    /**
+     * The state from so many reports, whatever the ladder, with the most headroom that a survey asks. Its viewer must move anyway,
+     * so two are enough, and one that shows twice the rate. A paced viewer has none.
+     */
+    int stateForRide(int count, long nowMs) {
+        return count == 0 || !has(0, CAPACITY)
+                ? LinkState.NONE
+                : LinkState.of(
+                        rideKbps(count, count == 1 ? THIN_HEADROOM : HEADROOM * MAX_SWING, nowMs), ownEventsPpm(count));
+    }
+
+    /** The most that a survey at {@code thenMs} would allow, if the reports to come are like the fresh ones, or else the last. */
+    int mayShowKbps(long nowMs, long thenMs) {
+        int count = Math.max(1, count(nowMs));
+        if (has(0, CAPACITY)) {
+            return rideKbps(count, HEADROOM * MAX_SWING, thenMs);
+        }
+        return showsLoss(count) || isCautious(thenMs) ? 0 : Integer.MAX_VALUE;
+    }
+
+    private int rideKbps(int count, double headroom, long nowMs) {
+        return (int) Math.min(leastKbps(count, 0) / headroom, Math.max(allowedKbps(count, nowMs), get(YIELDED_KBPS)));
+    }
+
+    private boolean isCautious(long nowMs) {
+        return get(FAILED_KBPS) != NO_TIER && nowMs - cell(DROPPED_MS) <= (HOLD_MS << get(STRIKES)) + CAUTION_MS;
+    }
+
     /** What the link probably carries, less headroom; 0 if no fresh report says. */
     int bestGuessKbps(long nowMs) {
         int count = count(nowMs);
@@ -545,7 +573,7 @@ public final class LinkFilter extends LossWindow {
                 || (tierKbps() > 0 && mostKbps(count) == 0)) {
             return tierKbps();
         }
-        if (get(FAILED_KBPS) == NO_TIER || nowMs - cell(DROPPED_MS) > (HOLD_MS << get(STRIKES)) + CAUTION_MS) {
+        if (!isCautious(nowMs)) {
             return Integer.MAX_VALUE;
         }
         return Math.max(get(YIELDED_KBPS), nowMs - cell(RAISED_MS) < HOLD_MS ? tierKbps() : next(ladderKbps));

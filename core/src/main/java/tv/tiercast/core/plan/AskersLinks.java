@@ -13,10 +13,10 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecordOrBuilder;
 import tv.tiercast.protocol.site.SiteRequest;
 
-/** The link states that came with requests. A survey leaves an asker out, so each stands until one has seen its record. */
+/** The link states that came with requests, or from a second look. A survey leaves an asker out, so each stands until one has seen its record. */
 final class AskersLinks {
     /** @param number of the viewer's newest assignment. A record that is voided takes its number with it */
-    private record Asked(SiteRequest request, long version, long number) {}
+    private record Asked(long viewer, int link, long oldestMs, long version, long number) {}
 
     private final Long2ObjectMap<Asked> byViewer = new Long2ObjectLinkedOpenHashMap<>(0);
     private final LongConsumer onChange;
@@ -37,30 +37,31 @@ final class AskersLinks {
             Asked earlier = byViewer.remove(viewer);
             SiteRequest request = change.getReason() == Reason.REQUESTED ? requests.get(viewer) : null;
             if (request != null) {
-                add(request, record.getVersion());
+                if (LinkState.isFresh(request.getLink()) && !request.getUndated()) {
+                    long version = record.getVersion();
+                    add(viewer, request.getLink(), request.getOldestMeasurementMs(), version, version);
+                }
             } else if (earlier != null && !change.getGone() && before.number(before.slotOf(viewer)) == earlier.number) {
-                byViewer.put(viewer, new Asked(earlier.request, earlier.version, record.getVersion()));
+                add(viewer, earlier.link, earlier.oldestMs, earlier.version, record.getVersion());
             }
         }
     }
 
-    private void add(SiteRequest request, long version) {
-        if (LinkState.isFresh(request.getLink()) && !request.getUndated()) {
-            byViewer.put(request.getViewer(), new Asked(request, version, version));
-            oldestMs = Math.min(oldestMs, request.getOldestMeasurementMs());
-        }
+    void add(long viewer, int link, long measuredMs, long version, long number) {
+        byViewer.put(viewer, new Asked(viewer, link, measuredMs, version, number));
+        oldestMs = Math.min(oldestMs, measuredMs);
     }
 
     /** The state of the viewer that has this assignment, or else the survey's. */
     int linkOr(int surveyed, long viewer, long number) {
         Asked asked = byViewer.isEmpty() ? null : byViewer.get(viewer);
-        return asked != null && asked.number == number ? asked.request.getLink() : surveyed;
+        return asked != null && asked.number == number ? asked.link : surveyed;
     }
 
     /** {@link Long#MAX_VALUE} if the viewer has no such state. */
     long oldestMsOf(long viewer) {
         Asked asked = byViewer.isEmpty() ? null : byViewer.get(viewer);
-        return asked == null ? Long.MAX_VALUE : asked.request.getOldestMeasurementMs();
+        return asked == null ? Long.MAX_VALUE : asked.oldestMs;
     }
 
     /** A survey has a fresh state for it, and so came after its request. */
@@ -76,7 +77,7 @@ final class AskersLinks {
 
     void expire(long siteNowMs) {
         if (!byViewer.isEmpty() && !Measurements.isUsable(oldestMs, siteNowMs)) {
-            end(asked -> !Measurements.isUsable(asked.request.getOldestMeasurementMs(), siteNowMs));
+            end(asked -> !Measurements.isUsable(asked.oldestMs, siteNowMs));
         }
     }
 
@@ -85,9 +86,9 @@ final class AskersLinks {
         byViewer.values().removeIf(asked -> {
             boolean ends = test.test(asked);
             if (ends) {
-                onChange.accept(asked.request.getViewer());
+                onChange.accept(asked.viewer);
             } else {
-                oldestMs = Math.min(oldestMs, asked.request.getOldestMeasurementMs());
+                oldestMs = Math.min(oldestMs, asked.oldestMs);
             }
             return ends;
         });

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.ViewerIndex;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.link.SecondLook;
 import tv.tiercast.core.plan.draft.LineLimits;
 import tv.tiercast.core.plan.draft.LinkSource;
 import tv.tiercast.protocol.ledger.Change;
@@ -96,6 +97,12 @@ public final class Measurements {
         if (complete && record.getVersion() > surveyedVersion) {
             askers.onPlanned(before, record, requests);
         }
+    }
+
+    /** The viewer in this slot has that state, as after a request, until a survey has seen the ledger's next record. */
+    public void take(SecondLook look, Ledger ledger, int slot) {
+        askers.add(ledger.viewer(slot), look.link(), look.oldestMs(), ledger.version() + 1, ledger.number(slot));
+        noteChange(ledger.viewer(slot));
     }
 
     /** Ends those of the requests' states that could not be planned with at this site time. */

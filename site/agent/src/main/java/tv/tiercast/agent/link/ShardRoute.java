@@ -105,11 +105,6 @@ public final class ShardRoute {
         return Math.max(0, Math.max(wantedMs, neededMs));
     }
 
-    /** See {@link SiteWorld#outlastsReports}. */
-    public boolean outlastsReports() {
-        return surveyAheadMs(false) > HARMLESS_AHEAD_MS;
-    }
-
     /** How long a record may take to be stored, there and back. */
     public long storingMs() {
         return route == null ? 0 : commitMs() + route.link().echoes.roundTrips().newestMs();

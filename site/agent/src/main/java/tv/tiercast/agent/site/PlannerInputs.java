@@ -10,7 +10,6 @@ import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.draft.RequestReports;
-import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.site.LinkStates;
 import tv.tiercast.protocol.site.SiteRequest;
@@ -40,7 +39,6 @@ final class PlannerInputs {
     private long surveyedMs;
     private long partMs;
     private long slowUntilMs;
-    private long lackUntilMs;
 
     /** In this turn, by their sequence numbers. */
     private final Map<Long, SiteRequest> described = new TreeMap<>();
@@ -101,9 +99,6 @@ final class PlannerInputs {
 
     private void surveyNext(boolean toEnd, long version, long nowMs) {
         partMs = nowMs;
-        if (shard.get().outlastsReports()) {
-            lackUntilMs = nowMs + 2 * SiteProtocol.SUMMARY_MS;
-        }
         Survey.Builder states = audience.listChanges(toEnd, version, nowMs, aheadMs(nowMs));
         if (surveys++ == 0) {
             audience.listAll(states);
@@ -120,11 +115,6 @@ final class PlannerInputs {
     private boolean isOutrun(long nowMs) {
         return nowMs - surveyedMs >= LEAST_BETWEEN_SURVEYS_MS
                 && !isUsable(measurements.oldestMs(), nowMs + LEAST_BETWEEN_SURVEYS_MS);
-    }
-
-    /** Whether so many reports are left out, or were by a survey that may still count, that a plan may be the worse for it. */
-    boolean lackReports(long nowMs) {
-        return nowMs < lackUntilMs || shard.get().outlastsReports();
     }
 
     Measurements usable(long nowMs) {
@@ -170,7 +160,7 @@ final class PlannerInputs {
         return Measurements.isUsable(measuredMs, nowMs + shard.get().storingMs());
     }
 
-    private long aheadMs(long nowMs) {
+    long aheadMs(long nowMs) {
         return shard.get().surveyAheadMs(nowMs < slowUntilMs);
     }
 }

@@ -9,6 +9,7 @@ import tv.tiercast.core.ledger.InstallValidator;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.core.link.SecondLook;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
@@ -140,8 +141,13 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
-    public boolean outlastsReports() {
-        return records.inputs.lackReports(nowMs());
+    public long surveyAheadMs() {
+        return records.inputs.aheadMs(nowMs());
+    }
+
+    @Override
+    public SecondLook lookAgain(long viewer) {
+        return site.audience.lookAgain(viewer, nowMs(), surveyAheadMs());
     }
 
     @Override

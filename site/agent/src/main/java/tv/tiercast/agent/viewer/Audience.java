@@ -9,6 +9,7 @@ import java.util.List;
 import tv.tiercast.core.figures.ServiceTally;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.link.SecondLook;
 import tv.tiercast.protocol.figures.ServiceCounts;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -271,6 +272,11 @@ public final class Audience {
     /** The request that is under way with this sequence number, from the reports that will still be fresh in {@code aheadMs}. */
     public SiteRequest request(long seq, long nowMs, long aheadMs) {
         return surveyor.describe(queue.underWay(seq), nowMs, aheadMs);
+    }
+
+    public SecondLook lookAgain(long viewer, long nowMs, long aheadMs) {
+        Session session = sessions.find(viewer);
+        return session == null ? SecondLook.NOTHING : surveyor.lookAgain(session, nowMs, aheadMs);
     }
 
     /** Returns whether the machine has slept since the last call. If so, what was measured before is forgotten. */

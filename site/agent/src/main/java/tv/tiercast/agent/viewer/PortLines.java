@@ -180,6 +180,11 @@ final class PortLines {
         return limits;
     }
 
+    /** Whether the session shares a line, or is on one that has a rate. */
+    boolean limits(Session session) {
+        return session.onLines != null && session.onLines.lines.stream().anyMatch(Line::isLimited);
+    }
+
     /** When the oldest report was measured that says what the session's own line carries. */
     long oldestMeasurementMs(Session session, long nowMs) {
         long oldestMs = nowMs;

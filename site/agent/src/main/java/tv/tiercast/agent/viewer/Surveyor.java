@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.link.LinkSurvey;
+import tv.tiercast.core.link.SecondLook;
 import tv.tiercast.core.link.UpstreamLoss;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.LinkStates;
@@ -200,6 +201,16 @@ final class Surveyor {
                 states.addViewer(session.viewer).addLink(link);
             }
         }
+    }
+
+    SecondLook lookAgain(Session session, long nowMs, long aheadMs) {
+        // Only the division of a line says what its screens may have.
+        boolean onLine = lines.limits(session);
+        if (session.mayHoldUndated() || (onLine && LinkState.isCrowded(Math.max(LinkState.NONE, session.surveyedLink())))) {
+            return SecondLook.NOTHING;
+        }
+        SecondLook look = survey.lookAgain(session.filter(), session.channel(), session.kbps(), nowMs, aheadMs);
+        return onLine ? look.withoutState() : look;
     }
 
     /** Made anew for each sending, so that a repeated request does not carry an old measurement. */

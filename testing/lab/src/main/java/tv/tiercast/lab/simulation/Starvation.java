@@ -53,7 +53,7 @@ final class Starvation {
     private void begin(Kind kind) {
         List<Machine> agents = fleet.agentsOf(SiteSet.ALL);
         switch (kind) {
-            case SLOW_STORES -> repeat(1, 6, this::slowSyncs);
+            case SLOW_STORES -> repeat(2, 10, this::slowSyncs);
             case STALLED_STORES -> repeat(0.2, 4, () -> pause(fleet.controllerMachines()));
             case STALLED_AGENTS -> agents.forEach(agent -> repeat(0.05, 2, () -> pause(List.of(agent))));
             case SLOW_AGENTS -> agents.forEach(agent -> repeat(1, 6, () -> slowTasks(agent)));
@@ -69,7 +69,7 @@ final class Starvation {
     }
 
     private Runnable slowSyncs() {
-        Duration sync = duration(spread(0.1, 2));
+        Duration sync = duration(spread(0.4, 1.6));
         fleet.controllerMachines().forEach(machine -> machine.disk().setSyncTime(sync));
         return () ->
                 fleet.controllerMachines().forEach(machine -> machine.disk().setSyncTime(SimStage.USUAL_SYNC));

@@ -29,6 +29,7 @@ final class StarvedPlot {
                 script.one(300, 667),
                 script.one(0.4, 0.5, 0.6),
                 script.one(0.5, 0.9));
+        if (System.getProperty("sc") != null) { try { scenario = "name: s\nseed: " + seed + "\n" + java.nio.file.Files.readString(java.nio.file.Path.of(System.getProperty("sc"))); } catch (java.io.IOException e) { throw new RuntimeException(e); } }
         int kinds = Integer.getInteger("kinds", random.nextInt(1, 1 << Starvation.Kind.values().length));
         return new Plot(seed, scenario, 1, LadderShape.BUILT_IN, List.of(new Twist(Twist.Kind.STARVATION, 10, 22, kinds)));
     }
