@@ -1,0 +1,140 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
+import static tv.tiercast.agent.ScriptedControllers.RAISED_KBPS;
+import static tv.tiercast.agent.ScriptedControllers.SITE;
+
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.viewer.Answer;
+
+/**
+ * A full site has a channel in two groups. A critical join closes the lower one, which holds a weak viewer and a rider, whose
+ * link carries the higher.
+ */
+class OwedRidesTest {
+    private static final int NARROW_KBPS = 3_200;
+    private static final int WIDE_KBPS = 50_000;
+
+    private final AgentRig rig = new AgentRig();
+    private final Player weak = player(2, Priority.BASIC, NARROW_KBPS);
+    private final Player rider = player(3, Priority.BASIC, NARROW_KBPS);
+    private final Player newcomer = player(4, Priority.CRITICAL, WIDE_KBPS);
+
+    @BeforeEach
+    void fillTheSite() {
+        NetworkConfig.Builder next = rig.controllers.network.toBuilder();
+        next.setVersion(next.getVersion() + 1).getPolicyBuilder().setMinScore(0, 4.2);
+        rig.controllers.publish(next.build());
+        rig.controllers.declare(RAISED_KBPS + JOIN_KBPS + 100);
+        player(1, Priority.CRITICAL, 6_500).tune(5);
+        weak.tune(5);
+        rider.tune(5);
+        newcomer.tune(Ledger.MAX_CHANNEL + 1);
+        rig.run(20_000);
+        assertThat(rig.ratesHeld.get(1L)).last().isEqualTo(RAISED_KBPS);
+    }
+
+    @Test
+    void aRiderThatTheSurveyLeftOutForItsRequestIsMeasuredAllTheSame() {
+        widenTheRidersLink();
+        storeIn(1_500);
+        rider.ask(Ledger.MAX_CHANNEL + 1);
+        rig.run(600);
+
+        newcomer.ask(6);
+
+        assertThatItRides(3_000);
+    }
+
+    @Test
+    void aJoinWaitsForTheNextReportOfARiderWhoseLastIsTooOldForASlowLog() {
+        widenTheRidersLink();
+        storeIn(1_500);
+        rig.await("a report", 1_100, hasSentMore());
+        rider.reporting = false;
+        rig.run(2_950);
+
+        newcomer.ask(6);
+        rig.run(20);
+        rider.reporting = true;
+
+        assertThatItRides(4_000);
+    }
+
+    @Test
+    void noJoinWaitsForAViewerThatHasFallenSilent() {
+        widenTheRidersLink();
+        rider.reporting = false;
+        rig.run(5_000);
+
+        newcomer.ask(6);
+
+        assertThat(newcomer.outcome(100).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+    }
+
+    @Test
+    void aLoweringIsPlannedAgainIfItsLogHasOutlastedTheReportsThatSpokeAgainstARide() {
+        newcomer.reporting = false;
+        rig.run(6_000);
+        rig.controllers.commitMs = 7_000;
+        newcomer.ask(6);
+        rig.run(100);
+
+        rider.bandwidthKbps = WIDE_KBPS;
+        rig.run(6_000);
+        rig.controllers.commitMs = 0;
+
+        assertThatItRides(3_000);
+    }
+
+    @Test
+    void aJoinIsNotRefusedForAPassingSpellInWhichNoReportCouldBeStoredInTime() {
+        widenTheRidersLink();
+        rig.controllers.announcedCommitMs = 5_000;
+        rig.controllers.announce();
+        rig.run(600);
+
+        newcomer.ask(6);
+        rig.run(1_500);
+        storeIn(0);
+
+        assertThatItRides(2_000);
+    }
+
+    private void widenTheRidersLink() {
+        rider.bandwidthKbps = WIDE_KBPS;
+        rig.run(6_000);
+        assertThat(rig.ratesHeld.get(rider.id)).containsExactly(JOIN_KBPS);
+    }
+
+    private void storeIn(long ms) {
+        rig.controllers.commitMs = ms;
+        rig.controllers.announcedCommitMs = ms;
+        rig.controllers.announce();
+    }
+
+    private BooleanSupplier hasSentMore() {
+        int sent = rider.sent.size();
+        return () -> rider.sent.size() > sent;
+    }
+
+    private void assertThatItRides(long withinMs) {
+        assertThat(newcomer.outcome(withinMs).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+        rig.run(3_000);
+        assertThat(rig.ratesHeld.get(weak.id).get(1)).isLessThan(JOIN_KBPS);
+        assertThat(rig.ratesHeld.get(rider.id)).containsExactly(JOIN_KBPS, RAISED_KBPS);
+    }
+
+    private Player player(long id, Priority priority, int bandwidthKbps) {
+        Player player = new Player(rig, SiteKey.derive(rig.master, SITE).issue(id, priority, 0));
+        player.bandwidthKbps = bandwidthKbps;
+        return player;
+    }
+}
