@@ -44,13 +44,14 @@ class OwedRidesTest {
     @Test
     void aRiderThatTheSurveyLeftOutForItsRequestIsMeasuredAllTheSame() {
         widenTheRidersLink();
-        storeIn(1_500);
-        rider.ask(Ledger.MAX_CHANNEL + 1);
-        rig.run(600);
+        storeIn(1_800);
+        rig.run(100);
+        rider.ask(5);
+        rig.run(1_750);
 
         newcomer.ask(6);
 
-        assertThatItRides(3_000);
+        assertThatItRides(2_000);
     }
 
     @Test

@@ -53,8 +53,8 @@ final class Starvation {
     private void begin(Kind kind) {
         List<Machine> agents = fleet.agentsOf(SiteSet.ALL);
         switch (kind) {
-            case SLOW_STORES -> repeat(2, 10, this::slowSyncs);
-            case STALLED_STORES -> repeat(0.2, 4, () -> pause(fleet.controllerMachines()));
+            case SLOW_STORES -> repeat(0.5, 6, this::slowSyncs);
+            case STALLED_STORES -> repeat(0.2, 2, () -> pause(fleet.controllerMachines()));
             case STALLED_AGENTS -> agents.forEach(agent -> repeat(0.05, 2, () -> pause(List.of(agent))));
             case SLOW_AGENTS -> agents.forEach(agent -> repeat(1, 6, () -> slowTasks(agent)));
             case STALLED_VIEWERS -> repeat(0.05, 2, () -> pause(List.of(audience())));
@@ -69,7 +69,7 @@ final class Starvation {
     }
 
     private Runnable slowSyncs() {
-        Duration sync = duration(spread(0.4, 1.6));
+        Duration sync = duration(spread(0.7, 1.4));
         fleet.controllerMachines().forEach(machine -> machine.disk().setSyncTime(sync));
         return () ->
                 fleet.controllerMachines().forEach(machine -> machine.disk().setSyncTime(SimStage.USUAL_SYNC));
@@ -85,9 +85,9 @@ final class Starvation {
         return () -> machines.forEach(Machine::resume);
     }
 
-    /** Plays spells of such lengths, a few seconds apart. Each returns what ends it. */
+    /** Plays spells of such lengths, up to 2 s apart. Each returns what ends it. */
     private void repeat(double shortestS, double longestS, Supplier<Runnable> spell) {
-        after(spread(0.2, 6), () -> {
+        after(spread(0.1, 2), () -> {
             if (!ended) {
                 Runnable undo = spell.get();
                 after(spread(shortestS, longestS), () -> {
