@@ -434,7 +434,7 @@ public final class LinkFilter extends LossWindow {
         if (has(0, CAPACITY)) {
             return rideKbps(count, HEADROOM * MAX_SWING, thenMs);
         }
-        return showsLoss(count) || isCautious(thenMs) ? 0 : Integer.MAX_VALUE;
+        return kbps(0) == 0 || showsLoss(count) || isCautious(thenMs) ? 0 : Integer.MAX_VALUE;
     }
 
     private int rideKbps(int count, double headroom, long nowMs) {

@@ -5,9 +5,6 @@ package tv.tiercast.core.link;
  * survey, call {@link #begin}, then {@link #survey} for every admitted viewer, then {@link #oldestMeasurementMs}.
  */
 public final class LinkSurvey {
-    /** A viewer whose last report is so much older than another's has missed two, and is not just waiting to be read. */
-    private static final long LEFT_BEHIND_MS = 3_000;
-
     /** A hold-down that ends this close to a move's delivery is still a fair ground for it. */
     private static final long UNSEEN_MS = 900;
 
@@ -16,7 +13,6 @@ public final class LinkSurvey {
     private long nowMs = Long.MIN_VALUE / 2;
     private long aheadMs;
     private long oldestMs;
-    private long newestMs = Long.MIN_VALUE / 2;
     private int servedMs;
     private int countedMs;
 
@@ -62,7 +58,6 @@ public final class LinkSurvey {
     public int survey(LinkFilter viewer, int channel, int[] ladderKbps, int presentKbps) {
         int fresh = viewer.countForSurvey(nowMs, aheadMs);
         oldestMs = Math.min(oldestMs, viewer.oldestMs(fresh, nowMs));
-        newestMs = Math.max(newestMs, viewer.newestMs());
         viewer.attribute(upstream, channel, presentKbps, fresh);
         return viewer.timeSilence(viewer.state(ladderKbps, presentKbps, fresh, nowMs - aheadMs), fresh, countedMs);
     }
@@ -72,11 +67,10 @@ public final class LinkSurvey {
         int fresh = viewer.count(nowMs + aheadMs);
         upstream.review(nowMs);
         viewer.attribute(upstream, channel, presentKbps, fresh);
-        boolean silent = viewer.newestMs() < newestMs - LEFT_BEHIND_MS;
         return new SecondLook(
                 viewer.stateForRide(fresh, nowMs),
                 viewer.oldestMs(fresh, nowMs),
-                silent ? 0 : viewer.mayShowKbps(nowMs, nowMs + Math.max(0, aheadMs - UNSEEN_MS)));
+                viewer.mayShowKbps(nowMs, nowMs + Math.max(0, aheadMs - UNSEEN_MS)));
     }
 
     /** No measurement behind any state since {@link #begin} is older; the time given to it if there is none. */

@@ -148,11 +148,6 @@ abstract class ReportWindow extends PackedRow {
         return cell(NEWEST_MS) - beforeNewestMs(packed(index));
     }
 
-    /** The date of its last report, however old; {@link Long#MIN_VALUE} if there was none. */
-    final long newestMs() {
-        return cell(NEWEST_MS);
-    }
-
     final long newestArrivedMs() {
         return cell(NEWEST_MS) + get(ARRIVAL_AGE_MS);
     }

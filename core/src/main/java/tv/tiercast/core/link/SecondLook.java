@@ -11,6 +11,11 @@ package tv.tiercast.core.link;
 public record SecondLook(int link, long oldestMs, int mayShowKbps) {
     public static final SecondLook NOTHING = new SecondLook(LinkState.NONE, 0, 0);
 
+    /** The same, for a viewer of which no more is to be expected. */
+    public SecondLook withoutProspect() {
+        return new SecondLook(link, oldestMs, 0);
+    }
+
     /** The same, where nothing but a survey may raise the viewer. */
     public SecondLook withoutState() {
         return new SecondLook(LinkState.NONE, 0, mayShowKbps);

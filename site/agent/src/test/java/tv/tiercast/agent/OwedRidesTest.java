@@ -5,6 +5,7 @@ import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 import static tv.tiercast.agent.ScriptedControllers.RAISED_KBPS;
 import static tv.tiercast.agent.ScriptedControllers.SITE;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ class OwedRidesTest {
     private static final int WIDE_KBPS = 50_000;
 
     private final AgentRig rig = new AgentRig();
+    private final Player critical = player(1, Priority.CRITICAL, 6_500);
     private final Player weak = player(2, Priority.BASIC, NARROW_KBPS);
     private final Player rider = player(3, Priority.BASIC, NARROW_KBPS);
     private final Player newcomer = player(4, Priority.CRITICAL, WIDE_KBPS);
@@ -33,12 +35,12 @@ class OwedRidesTest {
         next.setVersion(next.getVersion() + 1).getPolicyBuilder().setMinScore(0, 4.2);
         rig.controllers.publish(next.build());
         rig.controllers.declare(RAISED_KBPS + JOIN_KBPS + 100);
-        player(1, Priority.CRITICAL, 6_500).tune(5);
+        critical.tune(5);
         weak.tune(5);
         rider.tune(5);
         newcomer.tune(Ledger.MAX_CHANNEL + 1);
         rig.run(20_000);
-        assertThat(rig.ratesHeld.get(1L)).last().isEqualTo(RAISED_KBPS);
+        assertThat(rig.ratesHeld.get(critical.id)).last().isEqualTo(RAISED_KBPS);
     }
 
     @Test
@@ -52,6 +54,35 @@ class OwedRidesTest {
         newcomer.ask(6);
 
         assertThatItRides(2_000);
+    }
+
+    @Test
+    void aRequestThatOvertakesAReportCostsNoRideThoughTicksHaveBeenScarce() {
+        widenTheRidersLink();
+        rider.deaf = true;
+        rider.reportDelayMs = 1_100;
+        rig.run(15_000);
+        rider.deaf = false;
+        rider.tune(5);
+        rider.reportDelayMs = 0;
+        rig.run(1_500);
+
+        newcomer.ask(6);
+
+        assertThatItRides(100);
+    }
+
+    @Test
+    void aJoinWaitsForReportsThatItHasOvertaken() {
+        widenTheRidersLink();
+        List<Player> members = List.of(critical, weak, rider, newcomer);
+        members.forEach(player -> player.reportDelayMs = 5_000);
+        rig.run(4_500);
+        members.forEach(player -> player.reportDelayMs = 0);
+
+        newcomer.ask(6);
+
+        assertThatItRides(2_500);
     }
 
     @Test

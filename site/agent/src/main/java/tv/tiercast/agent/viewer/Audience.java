@@ -276,7 +276,11 @@ public final class Audience {
 
     public SecondLook lookAgain(long viewer, long nowMs, long aheadMs) {
         Session session = sessions.find(viewer);
-        return session == null ? SecondLook.NOTHING : surveyor.lookAgain(session, nowMs, aheadMs);
+        if (session == null) {
+            return SecondLook.NOTHING;
+        }
+        SecondLook look = surveyor.lookAgain(session, nowMs, aheadMs);
+        return reception.hasMissedReports(session) ? look.withoutProspect() : look;
     }
 
     /** Returns whether the machine has slept since the last call. If so, what was measured before is forgotten. */

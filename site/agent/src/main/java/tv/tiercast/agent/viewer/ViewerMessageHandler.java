@@ -25,6 +25,12 @@ public final class ViewerMessageHandler {
     /** A report that may be this old when it comes is answered with a Tick. On a quick path that is every fourth. */
     private static final long TICK_AT_AGE_MS = 300;
 
+    /** A report that is dated so much earlier still counts. A lane that is behind lets leads grow to half of that. */
+    private static final long MOST_USEFUL_LEAD_MS = 2 * ClockSync.LATE_MS;
+
+    /** A viewer whose last report is so much older than another's has missed two, even if the lane thins them. */
+    private static final long LEFT_BEHIND_MS = 3_200;
+
     final SessionTable table;
 
     private final Sessions sessions;
@@ -39,6 +45,9 @@ public final class ViewerMessageHandler {
     private long installedVersion;
     private long gainedUs = 1;
     private boolean hadRequests;
+
+    /** Of the reports that came by themselves. Requests overtake those, so only this shows how far they have been read. */
+    private long newestReportMs;
 
     ViewerMessageHandler(
             Sessions sessions,
@@ -287,6 +296,7 @@ public final class ViewerMessageHandler {
         }
         noteHeld(session, report.heldNumber);
         undoRacedMove(session, ticket, report.stampMs, from, nowMs);
+        newestReportMs = Math.max(newestReportMs, report.stampMs);
         if (measure(session, report, Long.MAX_VALUE, nowMs)) {
             locate(session, ticket, report.stampMs, from);
             noteUnseenEnd(session, report.heldNumber, false);
@@ -312,6 +322,7 @@ public final class ViewerMessageHandler {
         if (!row.clock().admitsReport(site.clockId(), report.clockId, report.stampMs, nowMs)) {
             return false;
         }
+        newestReportMs = Math.max(newestReportMs, report.stampMs);
         noteHeard(row, report, measure(row, report, Long.MAX_VALUE, nowMs));
         return true;
     }
@@ -338,6 +349,11 @@ public final class ViewerMessageHandler {
             row.setNewestMessageMs(Math.max(row.newestMessageMs(), message.stampMs));
             sessions.heardAsUsual(row);
         }
+    }
+
+    /** Whether the viewer lacks recent reports by its own doing, and not because they wait to be read. */
+    boolean hasMissedReports(SessionRow session) {
+        return session.newestReportMs() < newestReportMs - LEFT_BEHIND_MS;
     }
 
     /** Whether the viewer has had a new number since this agent first read the site's table, and does not know it. */
@@ -485,8 +501,8 @@ public final class ViewerMessageHandler {
 
     /** After a long silence nothing bounds its age. It may still keep a guess within the viewer's link, but raises nobody. */
     private void measureForRequest(Session session, FlatMessage report, long nowMs) {
-        boolean unbounded = session.clock().leadMs(true, report.stampMs, report.notBeforeMs) > ClockSync.LATE_MS;
-        if (measure(session, report, ClockSync.LATE_MS, nowMs) && unbounded) {
+        boolean unbounded = session.clock().leadMs(true, report.stampMs, report.notBeforeMs) > MOST_USEFUL_LEAD_MS;
+        if (measure(session, report, unbounded ? ClockSync.LATE_MS : Long.MAX_VALUE, nowMs) && unbounded) {
             session.onReportOfUnknownAge(report.stampMs - ClockSync.LATE_MS);
         }
     }
