@@ -86,7 +86,7 @@ public final class RecordWriter {
             Reason reason = ladder == null ? Reason.CATALOG : reasons.of(seat, ladder, draft);
             move = move == null ? Change.newBuilder() : move;
             record.addChanges(place(move, seat, ladder).setReason(reason));
-            // What the budget forces down stays right however late it arrives.
+            // What the budget forces down stays right however late it arrives, unless a ride is owed by then.
             boolean forced = seat.kbps <= seat.heldKbps && (reason == Reason.BUDGET || reason == Reason.PRIORITY);
             if ((seat.isMeasured() || LinkState.isCrowded(seat.link)) && !forced) {
                 oldestMs = Math.min(oldestMs, draft.links.oldestMsOf(seat.viewer));

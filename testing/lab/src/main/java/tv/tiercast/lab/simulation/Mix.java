@@ -38,6 +38,6 @@ public enum Mix {
     CHANNELS,
     /** Uplinks shrink with no reading, and feeds lose packets, so that forwarders must infer what gets through. */
     CONGESTION,
-    /** A programme ends in a shortage, while stores take seconds and agents and viewers stall. The checker is not told. */
+    /** Viewers change channel in a shortage, while stores take seconds and agents and viewers stall. The checker is not told. */
     STARVED
 }

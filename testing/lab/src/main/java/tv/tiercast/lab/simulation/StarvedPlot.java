@@ -4,7 +4,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 
-/** Draws the plot of {@link Mix#STARVED}: a programme ends in a shortage, at sites of a real size, during a {@link Starvation}. */
+/** Draws the plot of {@link Mix#STARVED}: viewers change channel in a shortage, during a {@link Starvation}. Weak and
+ * strong links share channels, so that many have two groups. */
 final class StarvedPlot {
     private StarvedPlot() {}
 
@@ -19,18 +20,22 @@ final class StarvedPlot {
                 duration_s: 36
                 agents_per_site: 1
                 round_trip_ms: 10
-                sites: {count: 2, viewers: %d, spread: 0}
+                sites: {count: 2, viewers: 150, spread: 0}
+                channels: {count: %d, zipf: 0.5}
+                devices: {phone: 0.3, tablet: 0.4, tv: 0.3}
+                priorities: {critical: 1, premium: 2, standard: 3, basic: 4}
+                links: {phone: wifi, tablet: fiber, tv: fiber}
+                zaps_per_hour: %d
                 events:
+                  - {at_s: 0, do: last_mile, devices: phone, scale: 0.4}
                   - {at_s: 5, do: budget, by: link, to_share_of_need: %s, for_s: 100}
-                  - {at_s: 10, do: tune, share: %s, channel: any, over_s: 24}
                 """,
                 seed,
                 seed,
-                script.one(300, 667),
-                script.one(0.4, 0.5, 0.6),
-                script.one(0.5, 0.9));
-        if (System.getProperty("sc") != null) { try { scenario = "name: s\nseed: " + seed + "\n" + java.nio.file.Files.readString(java.nio.file.Path.of(System.getProperty("sc"))); } catch (java.io.IOException e) { throw new RuntimeException(e); } }
-        int kinds = Integer.getInteger("kinds", random.nextInt(1, 1 << Starvation.Kind.values().length));
+                script.one(25, 50),
+                script.one(200, 400),
+                script.one(0.5, 0.6, 0.7));
+        int kinds = random.nextInt(1, 1 << Starvation.Kind.values().length);
         return new Plot(seed, scenario, 1, LadderShape.BUILT_IN, List.of(new Twist(Twist.Kind.STARVATION, 10, 22, kinds)));
     }
 }

@@ -44,7 +44,8 @@ class SimulationTest {
         "CHANNELS, 12",
         "CONGESTION, 6",
         "LINES, 10",
-        "HOMES, 3"
+        "HOMES, 3",
+        "STARVED, 4"
     })
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
         Campaign campaign = Campaign.run(mix, 1, seeds, 2, (outcome, done) -> {});

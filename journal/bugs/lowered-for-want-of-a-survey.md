@@ -1,0 +1,38 @@
+# A viewer was lowered past an open group, for want of a survey
+
+**Found by** four of six runs of `short-evening` at 2 million viewers, with 2 to 43 findings of `priority` each and no fault. Commits took seconds, and site machines were starved. The same runs refused 2 to 22 requests as `OVERLOAD`.
+Those histories were not kept. In the one that was read, the viewer had changed channel 1.5 s before, and had missed no report. So the causes below come from the code and the simulator, and **none is proven to be the one at full size.**
+
+A viewer whose group must close is owed a higher one that is open anyway, if its link carries that. The planner knew that only from the last survey. [Two](one-lost-report-behind-a-slow-path.md) [earlier](lowered-beside-an-open-group-after-an-outage.md) mends had each closed one way in which a survey falls short.
+
+## Finding the others
+
+We logged every such lowering whose viewer's last reports showed room, with all that the agent knew. The simulator took cores and disks away without telling the checker. Nine calm seeds had 12 lines, all for good reasons: hold-downs and missing reports. Nine starved ones had 56.
+
+| Cause | How it was found |
+|---|---|
+| A survey leaves out a viewer with a request under way. The state that came with its request expires within a second or two, so behind a slow log the viewer is unmeasured until the survey after its answer. | Most of the log's lines that had no hold-down |
+| After an expired record, surveys leave out the oldest 1.4 s of reports for 20 s. One missing report, or a late sender, then leaves none. | The log |
+| A lowering for the budget had no deadline, as it "stays right however late it arrives". It does not, if the viewer could ride by then. | Reading |
+| A request's report counted as of unknown age if its true date was over 1 s earlier, and that barred any raise for 3 s. A lane that is behind lets dates grow just that loose, and there requests overtake reports. | Reading. It alone fits the history that was read, in which the commit must have been quick. |
+| The guard for very slow logs refused a request at once, on the leader's last figure for a commit, if a viewer of any link would be passed. | 6 of 30 starved seeds had refusals for `OVERLOAD` |
+
+## The mend
+
+A survey's word alone no longer lowers anyone past an open group (`OwedRides`).
+
+1. The agent takes a second look at that viewer's reports. If they show room, it plans again with that state.
+2. If they show room but are too old or too few, and the viewer has not fallen silent, the site waits for the next, for 3 s at most.
+3. Otherwise the record gets a measurement's deadline.
+
+The old guard is left for a log that outlasts every report, and refuses only after the same wait. A request's report keeps its true date while that is at most 2 s earlier.
+
+We thought of judging all moves again at delivery, by the newest reports. That would replace dating surveys ahead, and no record would expire for its age. But it changes what `fresh` rests on, and it would not help while reports are unread.
+We also thought of surveying viewers during their requests. They would then be raised on the channel that they are leaving.
+
+**Cost.** Each second plan reads the whole site, and is a review. A wait holds up the site's other requests. Neither was timed.
+
+**Tests.** Six cases of `OwedRidesTest` were seen to fail with their part of the mend taken out. The simulation's new mix `starved` had refusals in 6 of 30 seeds of an early form, and then none.
+It has never made the checker report such a lowering, in about 200 seeds of the old code. The checker judges a ride only for a viewer that is below its minimum score, and whose request was settled 2 s before.
+
+**Left.** While stores take over about 3 s, raises come too late for the hold plus 2 s, whatever the site does. At 5 million viewers, each of the 2,190 findings that were kept was such a wait, at a site whose shard or agent stood still.
