@@ -206,7 +206,8 @@ final class Surveyor {
     SecondLook lookAgain(Session session, long nowMs, long aheadMs) {
         // Only the division of a line says what its screens may have.
         boolean onLine = lines.limits(session);
-        if (session.mayHoldUndated() || (onLine && LinkState.isCrowded(Math.max(LinkState.NONE, session.surveyedLink())))) {
+        if (session.mayHoldUndated()
+                || (onLine && LinkState.isCrowded(Math.max(LinkState.NONE, session.surveyedLink())))) {
             return SecondLook.NOTHING;
         }
         SecondLook look = survey.lookAgain(session.filter(), session.channel(), session.kbps(), nowMs, aheadMs);

@@ -130,9 +130,7 @@ public final class Simulation {
                     new AudienceCoordinator(runner, loop, RUNNER, scenario, 1, store, audience);
             await("the new cluster is ready", () -> fleet.ailments().isEmpty());
             new ShareNode(
-                    monitor(AUDIENCE),
-                    new ShareSettings("all", scenario, fleet.routes(), masterKey, RUNNER, 1),
-                    null);
+                    monitor(AUDIENCE), new ShareSettings("all", scenario, fleet.routes(), masterKey, RUNNER, 1), null);
             await("the first audience has joined", audience::ready);
             Chores chores = new Chores(fleet, seat, log, first, plot.losesHistory());
             SettingsWatch settings = new SettingsWatch(fleet, log, first, problems);

@@ -13,8 +13,7 @@ final class StarvedPlot {
         Script script = new Script(seed);
         SplittableRandom random = script.random;
         String scenario = String.format(
-                Locale.ROOT,
-                """
+                Locale.ROOT, """
                 name: seed-%d
                 seed: %d
                 duration_s: 36
@@ -29,13 +28,9 @@ final class StarvedPlot {
                 events:
                   - {at_s: 0, do: last_mile, devices: phone, scale: 0.4}
                   - {at_s: 5, do: budget, by: link, to_share_of_need: %s, for_s: 100}
-                """,
-                seed,
-                seed,
-                script.one(25, 50),
-                script.one(200, 400),
-                script.one(0.5, 0.6, 0.7));
+                """, seed, seed, script.one(25, 50), script.one(200, 400), script.one(0.5, 0.6, 0.7));
         int kinds = random.nextInt(1, 1 << Starvation.Kind.values().length);
-        return new Plot(seed, scenario, 1, LadderShape.BUILT_IN, List.of(new Twist(Twist.Kind.STARVATION, 10, 22, kinds)));
+        return new Plot(
+                seed, scenario, 1, LadderShape.BUILT_IN, List.of(new Twist(Twist.Kind.STARVATION, 10, 22, kinds)));
     }
 }
