@@ -25,7 +25,7 @@ A survey's word alone no longer lowers anyone past an open group (`OwedRides`).
 2. If they show room but are too old or too few, and the viewer has not fallen silent, the site waits for the next, for 3 s at most.
 3. Otherwise the record gets a measurement's deadline.
 
-The old guard is left for a log that outlasts every report, and refuses only after the same wait. A request's report keeps its true date while that is at most 2 s earlier.
+The old guard is left for a log that takes over 1.85 s, and refuses only after the same wait. We first kept it only for one that outlasts every report, and `OverloadedControllersTest` then had a finding in both of its seeds. A request's report keeps its true date while that is at most 2 s earlier.
 
 We thought of judging all moves again at delivery, by the newest reports. That would replace dating surveys ahead, and no record would expire for its age. But it changes what `fresh` rests on, and it would not help while reports are unread.
 We also thought of surveying viewers during their requests. They would then be raised on the channel that they are leaving.

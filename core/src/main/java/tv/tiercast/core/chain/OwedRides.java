@@ -36,6 +36,7 @@ final class OwedRides {
     private static final long PATIENCE_MS = 3_000;
 
     private static final long RETRY_MS = 100;
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     /** Each plan may lower other viewers than the last. */
     private static final int MOST_PLANS = 3;
@@ -50,7 +51,8 @@ final class OwedRides {
 
     private final SiteWorld world;
     private long doubtedSinceMs;
-    private long doubtedMs = Long.MIN_VALUE / 2;
+    private long doubtedMs = LONG_AGO;
+    private long doubtedAtSeq;
     private long waitsUntilMs;
 
     OwedRides(SiteWorld world) {
@@ -86,11 +88,16 @@ final class OwedRides {
         if (record == null || passed.isEmpty() || work.budget() != null) {
             return record;
         }
-        if (world.surveyAheadMs() > LinkFilter.WINDOW_MS) {
+        if (world.surveyAheadMs() > LinkFilter.HARMLESS_AHEAD_MS) {
             return avoid(blind.apply(work), work, before, blind);
         }
-        if (passed.stream().anyMatch(each -> each.gainsBy(lookAt(each, before).mayShowKbps())) && waits()) {
-            return null;
+        if (passed.stream().anyMatch(each -> each.gainsBy(lookAt(each, before).mayShowKbps()))) {
+            // Reports come within a second or two, so each request has a patience of its own.
+            doubtedMs = before.throughSeq() == doubtedAtSeq ? doubtedMs : LONG_AGO;
+            doubtedAtSeq = before.throughSeq();
+            if (waits()) {
+                return null;
+            }
         }
         // That no ride is owed holds no longer than a measurement does.
         long oldestMs = Math.max(0, world.nowMs() + world.surveyAheadMs() - LinkFilter.WINDOW_MS);
@@ -99,7 +106,7 @@ final class OwedRides {
     }
 
     /**
-     * For a site that can deliver no measurement in time: this record if it lowers nobody past an open group, or else one that
+     * For a site whose log is too slow for what it has measured to hold: this record if it lowers nobody past an open group, or else one that
      * admits to the cheapest seat. A request for which even that is too much waits, and at last is refused.
      *
      * @param planned without measurements

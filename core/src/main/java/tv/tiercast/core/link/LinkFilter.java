@@ -13,6 +13,9 @@ public final class LinkFilter extends LossWindow {
     /** No state rests on a report older than this. */
     public static final long WINDOW_MS = MAX_AGE_MS;
 
+    /** Surveyed further ahead, a viewer that reports every second is at times left with a lone report. */
+    public static final long HARMLESS_AHEAD_MS = 1_400;
+
     /** A viewer that has had no fresh report for this long has {@link LinkState#LAPSED lapsed}. */
     public static final int LAPSE_MS = 15_000;
 

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.link;
 
+import static tv.tiercast.core.link.LinkFilter.HARMLESS_AHEAD_MS;
+
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,8 +16,6 @@ import tv.tiercast.protocol.site.ShardPresence;
 public final class ShardRoute {
     /** What is left of a measurement's 5 s when it is planned with, less a margin for the way here. */
     private static final long SPARE_MS = 450;
-    /** Surveyed further ahead, a viewer that reports every second is at times left with a lone report. */
-    private static final long HARMLESS_AHEAD_MS = 1_400;
 
     /** A follower's way is worth its extra hop if the leader's takes this much more than twice as long. */
     private static final long DETOUR_MS = 100;
