@@ -82,6 +82,9 @@ final class OwnershipClaimer {
         if (ownerDetector.lacksAnswerSinceComplaint()) {
             return EAGER_EVERY_MS;
         }
+        if (ownerDetector.hasJustLostForwarder(nowMs)) {
+            return CLAIM_EVERY_MS;
+        }
         return ownerDetector.mayDoubtOwner() ? ASK_EVERY_MS : NEVER;
     }
 
@@ -95,6 +98,7 @@ final class OwnershipClaimer {
                 .setStandby(!turnCame)
                 .addAllRevokedTokens(revokedTokens)
                 .setNeverMet(cause != null && ownerDetector.hasNeverMetOwner())
+                .setLostForwarder(ownerDetector.hasJustLostForwarder(lane.clock().nowMs()))
                 .setFailedEpoch(cause == null ? 0 : ownership.highestEpoch())
                 .build();
     }
