@@ -61,7 +61,8 @@ final class OwnerPolicy {
 
     /** Whether the claimant may have the site now. Each call also counts as a sign that a rival can reach us. */
     boolean allows(Attach attach, Owner present, long ownerSilentMs, boolean ownerHasForwarder) {
-        return isVacantFor(attach, present, ownerSilentMs, ownerHasForwarder) || isWitnessed(ownerSilentMs, attach.getLostForwarder());
+        return isVacantFor(attach, present, ownerSilentMs, ownerHasForwarder)
+                || isWitnessed(ownerSilentMs, attach.getLostForwarder());
     }
 
     private static boolean isVacantFor(Attach attach, Owner present, long ownerSilentMs, boolean ownerHasForwarder) {
@@ -115,7 +116,8 @@ final class OwnerPolicy {
             firstBidMs = nowMs;
         }
         lastBidMs = nowMs;
-        return ownerSilentMs >= (briefly ? BRIEF_SILENCE_MS : STANDBY_SILENCE_MS) && nowMs - firstBidMs >= (briefly ? BRIEFLY_WITNESSED_MS : WITNESSED_FOR_MS);
+        return ownerSilentMs >= (briefly ? BRIEF_SILENCE_MS : STANDBY_SILENCE_MS)
+                && nowMs - firstBidMs >= (briefly ? BRIEFLY_WITNESSED_MS : WITNESSED_FOR_MS);
     }
 
     /** A lone agent that moves keeps its certificate, and one that is renewed keeps its address. */

@@ -368,9 +368,7 @@ final class OwnerFailureDetector implements AgentAddresses {
 
     @Override
     public boolean isBlind() {
-        return !ownership.owned()
-                && !passedOver
-                && (lacksForwarder() || (ownerElsewhere && isCutOff()));
+        return !ownership.owned() && !passedOver && (lacksForwarder() || (ownerElsewhere && isCutOff()));
     }
 
     @Override
