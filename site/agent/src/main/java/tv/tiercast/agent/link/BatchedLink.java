@@ -77,7 +77,7 @@ abstract class BatchedLink<T> implements LinkHandler {
         requireNonNull(guard).keepInformed(next, all -> revocationFrame(all).toByteArray());
     }
 
-    final long heardMs() {
+    public final long heardMs() {
         return heardMs;
     }
 
