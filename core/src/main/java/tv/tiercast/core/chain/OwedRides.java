@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +41,10 @@ final class OwedRides {
     private static final int MOST_PLANS = 3;
 
     /** A viewer that a record lowers, the ceiling that it was planned with, and the groups that stay open above it. */
-    private record Passed(int slot, int ceilingKbps, int[] higherKbps) {
+    private record Passed(int slot, int ceilingKbps, List<Integer> higherKbps) {
         /** Whether this ceiling allows a group that the planned one does not. */
         boolean gainsBy(int otherKbps) {
-            return Arrays.stream(higherKbps).anyMatch(kbps -> kbps > ceilingKbps && kbps <= otherKbps);
+            return higherKbps.stream().anyMatch(kbps -> kbps > ceilingKbps && kbps <= otherKbps);
         }
     }
 
@@ -181,11 +180,10 @@ final class OwedRides {
                 groups = groupsAfter(record, before);
                 passed = new ArrayList<>(0);
             }
-            int[] higherKbps = requireNonNull(groups.get(move.getChannel())).elementSet().stream()
-                    .mapToInt(kbps -> kbps)
+            List<Integer> higherKbps = requireNonNull(groups.get(move.getChannel())).elementSet().stream()
                     .filter(kbps -> kbps > before.kbps(slot))
-                    .toArray();
-            if (higherKbps.length > 0) {
+                    .toList();
+            if (!higherKbps.isEmpty()) {
                 passed.add(new Passed(slot, move.getCeilingKbps(), higherKbps));
             }
         }

@@ -42,10 +42,12 @@ final class Starvation {
 
     /** Returns what ends it. Spells that have begun run their course. */
     Runnable begin(int kinds) {
+        int bits = kinds;
         for (Kind kind : Kind.values()) {
-            if ((kinds >> kind.ordinal() & 1) != 0) {
+            if ((bits & 1) != 0) {
                 begin(kind);
             }
+            bits >>= 1;
         }
         return () -> ended = true;
     }
