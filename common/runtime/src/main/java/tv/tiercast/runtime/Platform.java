@@ -17,6 +17,12 @@ public interface Platform extends AutoCloseable {
         return newLoop(name);
     }
 
+    /** A cut has begun. Urgent threads that have been too busy to go ahead of others do so for a moment. Any thread may call it. */
+    default void hurry() {}
+
+    /** Gives a load generator's loop the share of the cores that an urgent thread has while it is not in real time. */
+    default void prefer(Loop loop) {}
+
     Network network();
 
     /** Opens a folder, creating it if need be, and locks it against other processes. */

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Crew;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.LiveFiles;
+import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
@@ -91,6 +92,16 @@ public final class RealPlatform implements Platform {
         RealLoop loop = newLoop(name);
         threads.enrol(loop, urgency);
         return loop;
+    }
+
+    @Override
+    public void hurry() {
+        urgent.get().hurry();
+    }
+
+    @Override
+    public void prefer(Loop loop) {
+        urgent.get().prefer(loop);
     }
 
     @Override

@@ -66,6 +66,7 @@ final class RealTimeGovernor {
     private final List<Account> accounts = new ArrayList<>();
     private final List<Account> pulses = new ArrayList<>();
     private int calmReviews;
+    private boolean hurried;
 
     RealTimeGovernor(int cores) {
         this.cores = cores;
@@ -97,7 +98,17 @@ final class RealTimeGovernor {
         boolean busy =
                 busiestNanos > MOST_OF_ONE_CORE * elapsedNanos || totalNanos > MOST_OF_ALL_CORES * cores * elapsedNanos;
         calmReviews = busy || behind ? 0 : Math.min(CALM_REVIEWS, calmReviews + 1);
-        boolean realTime = calmReviews == CALM_REVIEWS;
+        setPolicies();
+    }
+
+    /** While it is on, busy threads run in real time too. The caller keeps that short. */
+    void setHurried(boolean on) {
+        hurried = on;
+        setPolicies();
+    }
+
+    private void setPolicies() {
+        boolean realTime = hurried || calmReviews == CALM_REVIEWS;
         for (Account account : accounts) {
             account.setRealTime(realTime);
         }

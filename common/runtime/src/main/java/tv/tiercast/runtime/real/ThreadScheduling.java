@@ -12,6 +12,9 @@ final class ThreadScheduling implements RealTimeGovernor.Subject {
     private static final int SCHED_RESET_ON_FORK = 0x4000_0000;
     private static final int PRIO_PROCESS = 0;
 
+    /** Three times an ordinary thread's share. */
+    private static final int PREFERRED_NICE = -5;
+
     private static final class Libc {
         static {
             NativeCalls.bind(Libc.class);
@@ -20,6 +23,8 @@ final class ThreadScheduling implements RealTimeGovernor.Subject {
         static native int gettid();
 
         static native int getpriority(int kind, int thread);
+
+        static native int setpriority(int kind, int thread, int nice);
 
         static native int sched_setscheduler(int thread, int policy, int[] priority);
 
@@ -32,6 +37,15 @@ final class ThreadScheduling implements RealTimeGovernor.Subject {
     /** Of the calling thread. Throws {@link LinkageError} if the C library lacks a function. */
     ThreadScheduling(int priority) {
         this.priority = priority;
+    }
+
+    /** Gives the calling thread a larger share for whenever it is not in real time, if the system allows that. */
+    static void preferCaller() {
+        int caller = Libc.gettid();
+        int[] noPriority = {0};
+        // The flag keeps the threads that this one starts from inheriting the share.
+        Libc.sched_setscheduler(caller, SCHED_OTHER | SCHED_RESET_ON_FORK, noPriority);
+        Libc.setpriority(PRIO_PROCESS, caller, Math.min(PREFERRED_NICE, Libc.getpriority(PRIO_PROCESS, caller)));
     }
 
     /** Whether whoever started the process asked it to give way to others. */

@@ -23,18 +23,30 @@ final class UrgentThreads {
     private static final Logger LOG = LoggerFactory.getLogger(UrgentThreads.class);
     private static final long REVIEW_MS = 250;
 
+    /** Enough for a storm on a full machine, and too little of each pause to starve anyone. */
+    private static final long HURRY_MS = 150;
+
+    private static final long HURRY_PAUSE_MS = 1_000;
+
     /** Above its subjects, or they could keep it from running, and far below the kernel's own threads. */
     private static final int GOVERNORS_PRIORITY = Urgency.values().length + 1;
 
+    /** With fewer cores a preferred thread would take much from the rest, and small nodes have no optimising compiler. */
+    private static final int LEAST_CORES_TO_PREFER = 4;
+
     private final Loop loop;
+    private final int cores;
     private final RealTimeGovernor governor;
     private final CompletableFuture<Boolean> allowed;
     private long reviewedNanos;
     private boolean warm;
+    private boolean inRealTime;
+    private long mayHurryMs;
 
     /** The loop is for this class alone. */
     UrgentThreads(RealLoop loop, int cores) {
         this.loop = loop;
+        this.cores = cores;
         governor = new RealTimeGovernor(cores);
         allowed = CompletableFuture.supplyAsync(() -> !Backstage.isHere() && start(), loop.netty());
     }
@@ -50,11 +62,46 @@ final class UrgentThreads {
     void enrol(Urgency urgency) {
         if (allowed.join()) {
             ThreadScheduling thread = new ThreadScheduling(urgency.ordinal() + 1);
+            preferCaller();
             if (urgency == Urgency.PULSE) {
                 loop.execute(() -> governor.addPulse(thread));
             } else {
                 loop.execute(() -> governor.add(thread));
             }
+        }
+    }
+
+    /** See {@link tv.tiercast.runtime.Platform#hurry}. */
+    void hurry() {
+        loop.execute(() -> {
+            // Until it has reviewed, this thread may lack the priority to end that again.
+            if (inRealTime && loop.nowMs() >= mayHurryMs) {
+                hurry(governor);
+            }
+        });
+    }
+
+    private void hurry(RealTimeGovernor hurried) {
+        mayHurryMs = loop.nowMs() + HURRY_PAUSE_MS;
+        hurried.setHurried(true);
+        loop.schedule(HURRY_MS, MILLISECONDS, () -> hurried.setHurried(false));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void prefer(Loop busy) {
+        allowed.thenAcceptAsync(
+                may -> {
+                    if (may) {
+                        preferCaller();
+                    }
+                },
+                busy);
+    }
+
+    /** A storm costs a lane its real time just when it has set the compilers of every node to work. */
+    private void preferCaller() {
+        if (cores >= LEAST_CORES_TO_PREFER) {
+            ThreadScheduling.preferCaller();
         }
     }
 
@@ -70,6 +117,8 @@ final class UrgentThreads {
         RealTimeGovernor trial = new RealTimeGovernor(1);
         trial.add(own);
         trial.review(1);
+        hurry(new RealTimeGovernor(1));
+        hurry();
         loop.every(REVIEW_MS, MILLISECONDS, () -> review(own));
         return true;
     }
@@ -98,7 +147,7 @@ final class UrgentThreads {
         long beforeNanos = reviewedNanos;
         reviewedNanos = System.nanoTime();
         if (warm) {
-            own.setRealTime(true);
+            inRealTime = own.setRealTime(true);
             governor.review(reviewedNanos - beforeNanos);
         }
         warm = true;

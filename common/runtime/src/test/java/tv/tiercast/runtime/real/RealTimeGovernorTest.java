@@ -59,6 +59,17 @@ class RealTimeGovernorTest {
     }
 
     @Test
+    void busyThreadsRunInRealTimeOnlyForAsLongAsACutHurriesThem() {
+        spend(1, 90, 0, 0);
+        governor.setHurried(true);
+        assertThat(threads).allMatch(thread -> thread.realTime);
+        spend(1, 90, 0, 0);
+        assertThat(threads).allMatch(thread -> thread.realTime);
+        governor.setHurried(false);
+        assertThat(threads).noneMatch(thread -> thread.realTime);
+    }
+
+    @Test
     void aThreadThatIsBehindIsNotCalmJustBecauseItGetsLittleOfACore() {
         spend(4, 0, 0, 0);
         spend(1, 100, 0, 0);

@@ -28,8 +28,9 @@ public final class CutRounds {
         this.sites = sites;
     }
 
-    void add(int site) {
-        due.add(site);
+    /** Returns whether that begins a round. */
+    boolean add(int site) {
+        return due.add(site) && due.size() == 1;
     }
 
     /** Call it before any site is advanced or hears that a cut is delivered, since every uplink fits before anyone is told. */

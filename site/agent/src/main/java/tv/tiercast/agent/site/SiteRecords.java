@@ -364,7 +364,9 @@ final class SiteRecords {
     /** Nothing is planned ahead of a cut, or of those of the lane's other sites. */
     private void cutIfOverloaded() {
         if (mustCut()) {
-            site.lane.rounds().add(site.id);
+            if (site.lane.rounds().add(site.id)) {
+                site.lane.platform().hurry();
+            }
             site.wake();
         }
     }

@@ -66,6 +66,7 @@ final class AudienceLane {
         this.recorder = recorder;
         this.events = population.scenario().events();
         this.loop = platform.newLoop("audience");
+        platform.prefer(loop);
         this.inbox = new AudienceInbox(loop, clock);
         this.nonce = platform.randomLong();
         int firstSite = routes.stream()

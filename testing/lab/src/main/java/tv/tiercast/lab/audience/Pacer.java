@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.Tally;
 import tv.tiercast.lab.summary.Waits;
 import tv.tiercast.runtime.Loop;
@@ -22,15 +23,41 @@ final class Pacer {
     private static final long GIVING_WAY_US = 25_000;
     private static final int VIEWERS_PER_STEP = 64;
 
+    /** A channel change that is this late goes ahead of the lane's backlog. */
+    private static final long PROMPT_US = 5_000;
+
+    /** By no more than this, so that a lane which can never catch up does not give up its reports for requests. */
+    private static final long MOST_AHEAD_US = 1_000_000;
+
+    /** It is on both agendas, and runs from the one that comes to it first. */
+    private static final class Once implements Runnable {
+        private @Nullable Runnable task;
+
+        Once(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void run() {
+            Runnable due = task;
+            task = null;
+            if (due != null) {
+                due.run();
+            }
+        }
+    }
+
     private final Loop loop;
     private final AudienceInbox inbox;
     private final int beatMs;
     private final Agenda agenda = new Agenda();
+    private final Agenda prompt = new Agenda();
     private final List<List<SimViewer>> viewersByPhase = new ArrayList<>();
     private final Runnable turn = this::turn;
     private final Waits lag = new Waits();
     private final Waits requestLag = new Waits();
     private final LongList worstLagUsBySecond = new LongArrayList();
+    private Agenda running = agenda;
     private long firstMs;
     private int nextViewer;
 
@@ -57,6 +84,7 @@ final class Pacer {
     void begin() {
         firstMs = Math.floorDiv(nowUs(), 1_000);
         agenda.startAt(firstMs);
+        prompt.startAt(firstMs);
         reachedUs = dueUs();
         loop.execute(turn);
     }
@@ -72,7 +100,7 @@ final class Pacer {
 
     /** When the task that is now running was due. */
     long dueUs() {
-        return agenda.presentMs() * 1_000;
+        return running.presentMs() * 1_000;
     }
 
     /** How far it is behind its schedule. */
@@ -97,6 +125,13 @@ final class Pacer {
 
     void at(long atUs, Runnable task) {
         agenda.at(atUs, task);
+    }
+
+    /** The same for a channel change. A real viewer's waits neither for other viewers' reports nor for what they hear. */
+    void promptlyAt(long atUs, Runnable task) {
+        Once once = new Once(task);
+        agenda.at(atUs, once);
+        prompt.at(atUs, once);
     }
 
     /** Calls the viewer at this millisecond of each second until it is gone. Returns when that last came round. */
@@ -136,7 +171,7 @@ final class Pacer {
 
     private void turn() {
         long startUs = inbox.clockUs();
-        long atUs = startUs;
+        long atUs = goAhead(startUs);
         while (!stopped && dueUs() <= atUs) {
             if (atUs - startUs >= TURN_US || mustGiveWay(atUs)) {
                 loop.schedule(0, MICROSECONDS, turn);
@@ -158,6 +193,24 @@ final class Pacer {
         if (!stopped) {
             loop.schedule(nextBusyMs() * 1_000 - atUs, MICROSECONDS, turn);
         }
+    }
+
+    /** Runs the prompt tasks that are late, for a turn at most, and returns the time. */
+    private long goAhead(long startUs) {
+        long throughUs = Math.min(startUs - PROMPT_US, dueUs() + MOST_AHEAD_US);
+        long atUs = startUs;
+        running = prompt;
+        while (!stopped && dueUs() <= throughUs && atUs - startUs < TURN_US) {
+            Runnable task = prompt.poll();
+            if (task == null) {
+                prompt.advance();
+            } else {
+                task.run();
+                atUs = inbox.clockUs();
+            }
+        }
+        running = agenda;
+        return atUs;
     }
 
     /** A timer that is set meanwhile, for an earlier millisecond, waits for this one, and counts as late. */

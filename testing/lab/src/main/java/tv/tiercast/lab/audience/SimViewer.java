@@ -418,7 +418,7 @@ final class SimViewer {
         }
         long untilUs = nowUs + Pacer.US_PER_SECOND;
         for (; zapAtUs < untilUs; zapAtUs = after(zapAtUs, habits.nextZapS(lane.random))) {
-            lane.pacer.at(zapAtUs, () -> tune(habits.nextChannel(channel(), lane.random), lane.pacer.dueUs()));
+            lane.pacer.promptlyAt(zapAtUs, () -> tune(habits.nextChannel(channel(), lane.random), lane.pacer.dueUs()));
         }
         if (leaveAtUs < untilUs) {
             lane.pacer.at(leaveAtUs, this::makeWay);

@@ -92,6 +92,11 @@ final class SiteScript implements AudienceScript.Stage<SimViewer> {
         }
     }
 
+    @Override
+    public void tuneAt(double atS, Runnable task) {
+        lane.pacer.promptlyAt(startUs + BudgetSchedule.micros(atS), task);
+    }
+
     private void putToSleep(double share, double untilS) {
         List<SimViewer> sleepers = viewers()
                 .filter(viewer -> lane.random.nextDouble() < share && viewer.fallAsleep())

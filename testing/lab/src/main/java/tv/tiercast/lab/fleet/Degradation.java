@@ -95,6 +95,11 @@ public final class Degradation {
         }
 
         @Override
+        public void hurry() {
+            real.hurry();
+        }
+
+        @Override
         public Crew crew() {
             return real.crew();
         }

@@ -34,6 +34,11 @@ public final class AudienceScript<V> {
 
         /** Runs a task at a time of the scenario, which may be infinite. */
         void at(double atS, Runnable task);
+
+        /** The same for one viewer's change of channel, at a finite time. */
+        default void tuneAt(double atS, Runnable task) {
+            at(atS, task);
+        }
     }
 
     private final Stage<V> stage;
@@ -60,7 +65,7 @@ public final class AudienceScript<V> {
     private void tune(Event event, Action.Tune tune) {
         for (V viewer : pick(tune.share(), any -> true)) {
             double atS = spread(event, tune.overS());
-            stage.at(atS, () -> {
+            stage.tuneAt(atS, () -> {
                 int before = stage.channel(viewer);
                 stage.tune(viewer, tune.channel() == Action.ANY_CHANNEL ? otherThan(before) : tune.channel());
                 stage.at(atS + event.forS(), () -> stage.tune(viewer, before));
