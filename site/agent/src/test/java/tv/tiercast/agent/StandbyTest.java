@@ -163,20 +163,6 @@ class StandbyTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aClientThatNeverChecksInIsCalledSoonThoughTheOwnerWentWithTheForwarder(boolean silently) {
-        Player plain = rig.player(2);
-        plain.checksIn = false;
-        plain.tune(5);
-        rig.run(5_000);
-
-        List.of(rig.forwarder, rig.agent).forEach(silently ? Machine::powerLoss : Machine::kill);
-        plain.ask(6);
-
-        rig.await("the call", 1_700, () -> plain.agent.getPort() == STANDBY.port());
-    }
-
     @Test
     void aReturningAgentStandsByAndTakesOverInItsTurn() {
         rig.run(3_000);

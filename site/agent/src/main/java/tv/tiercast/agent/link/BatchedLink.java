@@ -77,7 +77,7 @@ abstract class BatchedLink<T> implements LinkHandler {
         requireNonNull(guard).keepInformed(next, all -> revocationFrame(all).toByteArray());
     }
 
-    public final long heardMs() {
+    final long heardMs() {
         return heardMs;
     }
 

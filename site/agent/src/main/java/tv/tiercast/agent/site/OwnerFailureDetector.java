@@ -32,9 +32,6 @@ final class OwnerFailureDetector implements AgentAddresses {
     /** The same if our own links have been losing segments too. */
     private static final long SHARED_LOSS_MS = 3_000;
 
-    /** An owner that went with the forwarder has been silent for long enough well within this time. */
-    private static final long JUST_LOST_MS = 3_000;
-
     private static final long NEVER = Long.MAX_VALUE / 2;
 
     private final int site;
@@ -62,8 +59,6 @@ final class OwnerFailureDetector implements AgentAddresses {
     private long aliveSinceMs = NEVER;
     private long complaintMs = NEVER;
     private long answeredMs;
-    /** When the link to the forwarder last closed while that showed a living owner. */
-    private long linkLostMs = -NEVER;
 
     OwnerFailureDetector(int site, SiteOwnership ownership, LaneServices lane, SiteFailure failure) {
         this.site = site;
@@ -74,7 +69,6 @@ final class OwnerFailureDetector implements AgentAddresses {
 
     /** Null when the link to the forwarder opens or closes. */
     void onRoster(@Nullable AgentRoster newest, long nowMs) {
-        linkLostMs = newest == null && ownerIsAlive() ? nowMs : linkLostMs;
         if (roster == null || newest == null) {
             attendance = null;
             ownerSeen = false;
@@ -272,12 +266,6 @@ final class OwnerFailureDetector implements AgentAddresses {
                 || (owner.getUnheard() && hearing.heardForMs() >= SERVED_MS);
     }
 
-    /** Whether this agent was next in line, behind an owner that it could see, when it lost the forwarder a moment ago. */
-    boolean hasJustLostForwarder(long nowMs) {
-        long lostMs = ownerIsAlive() ? lane.forwarder().heardMs() : linkLostMs;
-        return isBlind() && nowMs - lostMs < JUST_LOST_MS;
-    }
-
     /** Whether this agent's links to the controllers have lately shown a fault that the owner may share. */
     boolean haveOwnLinksStalled() {
         return hearing.unstalledForMs() < SERVED_MS;
@@ -368,12 +356,9 @@ final class OwnerFailureDetector implements AgentAddresses {
 
     @Override
     public boolean isBlind() {
-        return !ownership.owned() && !passedOver && (lacksForwarder() || (ownerElsewhere && isCutOff()));
-    }
-
-    @Override
-    public boolean lacksForwarder() {
-        return colleagues == null || hearing.missesForwarder();
+        return !ownership.owned()
+                && !passedOver
+                && (colleagues == null || hearing.missesForwarder() || (ownerElsewhere && isCutOff()));
     }
 
     @Override

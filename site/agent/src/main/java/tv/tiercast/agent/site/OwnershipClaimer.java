@@ -82,9 +82,6 @@ final class OwnershipClaimer {
         if (ownerDetector.lacksAnswerSinceComplaint()) {
             return EAGER_EVERY_MS;
         }
-        if (ownerDetector.hasJustLostForwarder(nowMs)) {
-            return CLAIM_EVERY_MS;
-        }
         return ownerDetector.mayDoubtOwner() ? ASK_EVERY_MS : NEVER;
     }
 
@@ -98,8 +95,6 @@ final class OwnershipClaimer {
                 .setStandby(!turnCame)
                 .addAllRevokedTokens(revokedTokens)
                 .setNeverMet(cause != null && ownerDetector.hasNeverMetOwner())
-                .setLostForwarder(
-                        ownerDetector.hasJustLostForwarder(lane.clock().nowMs()))
                 .setFailedEpoch(cause == null ? 0 : ownership.highestEpoch())
                 .build();
     }
