@@ -73,12 +73,12 @@ class ChainTest(unittest.TestCase):
         in_tail = change("ledger", unconfirmed=[LOW])
         self.assertFalse(complaints(chain.what_was_delivered_is_stored, *LAWFUL, BEHIND, in_tail))
 
-    def test_a_voided_version_may_come_alone_in_an_upgrade_but_is_nobodys_parent(self) -> None:
+    def test_a_voided_version_never_comes_alone_even_in_an_upgrade(self) -> None:
         alone = add(delivery(90.19, 11, 30_000, link="a2") | {"decisions": [step(11, 0, 30_000)]})
         upgraded = (*LAWFUL, add(event("upgrade", 1)))
-        for story, parent, broken in ((upgraded, 10, False), (upgraded, 11, True), (LAWFUL, 10, True)):
+        for story, parent in ((upgraded, 10), (upgraded, 11), (LAWFUL, 10)):
             rest = change("cuts", decisions=cut(row(LOW, 12, 400), parent=parent)["decisions"][1:])
-            self.assertEqual(broken, bool(complaints(chain.records_follow_what_was_delivered, *story, alone, rest)))
+            self.assertTrue(complaints(chain.records_follow_what_was_delivered, *story, alone, rest))
 
     def test_an_opening_raises_late_only_after_a_restart_and_on_a_report_from_before_it(self) -> None:
         held = row(HIGH, 7, 5000), row(LOW, 12, 400)
