@@ -1,6 +1,5 @@
 package tv.tiercast.core.chain;
 
-import java.util.List;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.RefusedDemand;
@@ -10,7 +9,6 @@ import tv.tiercast.protocol.chain.StepCounts;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Owner;
-import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
@@ -38,7 +36,7 @@ public record SiteFacts(
         long refusedUntilWallMs) {
 
     public static SiteFacts of(Ledger ledger) {
-        List<Refusal> refused = ledger.refusals().isEmpty() ? List.of() : RefusedDemand.of(ledger, 0);
+        RefusedDemand.Count refused = RefusedDemand.count(ledger);
         return new SiteFacts(
                 ledger.site(),
                 ledger.version(),
@@ -52,8 +50,8 @@ public record SiteFacts(
                 ledger.parked(),
                 ledger.rationed(),
                 ledger.groups().carried(),
-                refused.size(),
-                refused.isEmpty() ? 0 : ledger.refusals().lapseWallMs(refused.get(refused.size() - 1)::equals));
+                refused.viewers(),
+                refused.untilWallMs());
     }
 
     static SiteFacts of(ChainStep saved) {

@@ -46,9 +46,12 @@ final class RecentByViewer<T> {
         }
     }
 
-    void dropLapsed(long wallMs) {
+    /** Returns whether it has dropped any. */
+    boolean dropLapsed(long wallMs) {
+        int before = entries.size();
         while (!entries.isEmpty() && wallMsOf.applyAsLong(entries.get(entries.firstLongKey())) + LIFE_MS < wallMs) {
             entries.removeFirst();
         }
+        return entries.size() < before;
     }
 }

@@ -2,8 +2,7 @@ package tv.tiercast.core.ledger;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.KeptRefusal;
 import tv.tiercast.protocol.ledger.Reason;
@@ -14,7 +13,19 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 public final class RecentRefusals {
     static final int MAX_SIZE = 1_024;
 
+    private static final Set<Reason> ROOM = Set.of(Reason.BUDGET, Reason.PRIORITY);
+
+    /** A refusal for lack of room. Each record counts these, so what that reads is kept at hand. */
+    record ForRoom(long viewer, int channel, int neededKbps, long lapseWallMs, Refusal refusal) {
+        ForRoom(Refusal refusal, long lapseWallMs) {
+            this(refusal.getViewer(), refusal.getChannel(), refusal.getNeededKbps(), lapseWallMs, refusal);
+        }
+    }
+
     private final RecentByViewer<KeptRefusal> byViewer;
+
+    /** Null until it is asked for after a change. */
+    private @Nullable List<ForRoom> forRoom;
 
     RecentRefusals(List<KeptRefusal> saved) {
         byViewer = new RecentByViewer<>(MAX_SIZE, KeptRefusal::getWallMs);
@@ -31,25 +42,17 @@ public final class RecentRefusals {
         return last != null && last.getRefusal().getRequestKey() == requestKey ? last.getRefusal() : null;
     }
 
-    /** Those for budget or priority that are still remembered at this time, oldest first. */
-    public Stream<Refusal> forLackOfRoom(long wallMs) {
-        return all().stream()
-                .filter(kept -> kept.getWallMs() + RecentByViewer.LIFE_MS >= wallMs)
-                .map(KeptRefusal::getRefusal)
-                .filter(refusal -> refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY);
-    }
-
-    public boolean isEmpty() {
-        return all().isEmpty();
-    }
-
-    /** When the last of those that pass the test is forgotten; 0 if none does. */
-    public long lapseWallMs(Predicate<Refusal> test) {
-        return all().stream()
-                .filter(kept -> test.test(kept.getRefusal()))
-                .mapToLong(kept -> kept.getWallMs() + RecentByViewer.LIFE_MS)
-                .max()
-                .orElse(0);
+    /** Those for budget or priority, oldest first. */
+    List<ForRoom> forLackOfRoom() {
+        List<ForRoom> known = forRoom;
+        if (known == null) {
+            known = all().stream()
+                    .filter(kept -> ROOM.contains(kept.getRefusal().getReason()))
+                    .map(kept -> new ForRoom(kept.getRefusal(), kept.getWallMs() + RecentByViewer.LIFE_MS))
+                    .toList();
+            forRoom = known;
+        }
+        return known;
     }
 
     Collection<KeptRefusal> all() {
@@ -57,7 +60,9 @@ public final class RecentRefusals {
     }
 
     void apply(SiteRecord record) {
-        byViewer.dropLapsed(record.getWallMs());
+        if (byViewer.dropLapsed(record.getWallMs()) || record.getRefusalsCount() > 0) {
+            forRoom = null;
+        }
         for (int i = 0; i < record.getRefusalsCount(); i++) {
             Refusal refusal = record.getRefusals(i);
             byViewer.put(

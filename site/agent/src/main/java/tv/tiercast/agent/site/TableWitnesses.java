@@ -17,6 +17,7 @@ final class TableWitnesses {
     private final Set<Life> awaited = new HashSet<>();
     private AgentRoster roster = AgentRoster.getDefaultInstance();
     private int mostAlive;
+    private boolean anyMissing;
 
     /**
      * @param next empty when the link to the forwarder opens or closes
@@ -30,11 +31,12 @@ final class TableWitnesses {
         roster = next;
         awaited.addAll(lives(entry -> true));
         mostAlive = Math.max(mostAlive, alive());
+        anyMissing = awaited.size() > 1
+                && !lives(entry -> entry.getAttendance().getHandedBack()).containsAll(awaited);
     }
 
     boolean isAnyMissing() {
-        return awaited.size() > 1
-                && !lives(entry -> entry.getAttendance().getHandedBack()).containsAll(awaited);
+        return anyMissing;
     }
 
     /** A restarted agent's last life may linger on the roster, at the same address. */

@@ -18,6 +18,9 @@ final class UnservedViewers {
         long afterMs = nowMs - REFUSAL_SHOWN_MS;
         List<Concern> concerns = new ArrayList<>(0);
         List<Long> dark = audience.ports().dark();
+        if (dark.isEmpty() && !audience.localRefusals().hasAnyAfter(afterMs)) {
+            return concerns;
+        }
         List<Long> portless = audience.localRefusals().viewers(Reason.NO_PORT, afterMs).stream()
                 .filter(audience.ports()::lacksPort)
                 .toList();

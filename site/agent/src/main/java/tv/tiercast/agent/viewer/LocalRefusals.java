@@ -29,6 +29,10 @@ public final class LocalRefusals {
                 .build());
     }
 
+    public boolean hasAnyAfter(long afterMs) {
+        return !kept.isEmpty() && kept.getLast().getAtMs() > afterMs;
+    }
+
     /** The viewers that were refused for this reason after a time, the newest first. */
     public List<Long> viewers(Reason reason, long afterMs) {
         return Streams.stream(kept.descendingIterator())
