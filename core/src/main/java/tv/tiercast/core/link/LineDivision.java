@@ -1,5 +1,6 @@
 package tv.tiercast.core.link;
 
+import com.google.common.collect.ComparisonChain;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -22,13 +23,16 @@ final class LineDivision {
     /** @param score of the picture that it improves */
     private record Step(List<LineScreen> party, int kbps, boolean pastGoal, int rank, double score, boolean raise) {}
 
-    private static final Comparator<Step> MOST_DESERVED = Comparator.comparing(Step::pastGoal)
-            .thenComparingInt(Step::rank)
-            .thenComparingDouble(Step::score)
-            .thenComparing(Step::raise);
+    /** A chain of comparators took a sixth of a division. */
+    private static final Comparator<Step> MOST_DESERVED = (one, other) -> ComparisonChain.start()
+            .compareFalseFirst(one.pastGoal, other.pastGoal)
+            .compare(one.rank, other.rank)
+            .compare(one.score, other.score)
+            .compareFalseFirst(one.raise, other.raise)
+            .result();
 
-    private final Long2IntOpenHashMap membersByGroup = new Long2IntOpenHashMap();
-    private final Int2ObjectOpenHashMap<List<LineScreen>> byFeed = new Int2ObjectOpenHashMap<>();
+    private final Long2IntOpenHashMap membersByGroup;
+    private final Int2ObjectOpenHashMap<List<LineScreen>> byFeed;
     private final List<Step> steps = new ArrayList<>();
     private final List<LineScreen> screens;
     private long loadKbps;
@@ -36,6 +40,8 @@ final class LineDivision {
     /** Unless {@code canLower}, all start on what they hold. */
     LineDivision(List<LineScreen> screens, boolean canLower) {
         this.screens = screens;
+        membersByGroup = new Long2IntOpenHashMap(3 * screens.size());
+        byFeed = new Int2ObjectOpenHashMap<>(screens.size());
         Long2ObjectLinkedOpenHashMap<List<LineScreen>> parties = new Long2ObjectLinkedOpenHashMap<>(screens.size());
         for (LineScreen screen : screens) {
             screen.baseKbps = screen.heldKbps;
@@ -49,8 +55,9 @@ final class LineDivision {
             parties.computeIfAbsent(group(screen, screen.baseKbps), unused -> new ArrayList<>(1))
                     .add(screen);
         }
-        parties.values()
-                .forEach(party -> enter(party, canLower && party.stream().allMatch(LineScreen::isMovable)));
+        for (List<LineScreen> party : parties.values()) {
+            enter(party, canLower && !LineScreen.any(party, screen -> !screen.isMovable()));
+        }
         steps.sort(MOST_DESERVED);
     }
 

@@ -1,8 +1,9 @@
 package tv.tiercast.core.link;
 
+import static tv.tiercast.core.link.LineScreen.any;
+
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,16 +159,6 @@ final class LineReports {
             }
         }
         return measured;
-    }
-
-    /** Every line is read at every survey, and a stream costs more than a home's few screens do. */
-    private static boolean any(List<LineScreen> screens, Predicate<LineScreen> test) {
-        for (int i = 0; i < screens.size(); i++) {
-            if (test.test(screens.get(i))) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private int count(LineScreen screen) {

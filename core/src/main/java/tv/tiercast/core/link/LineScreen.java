@@ -1,5 +1,7 @@
 package tv.tiercast.core.link;
 
+import java.util.List;
+import java.util.function.Predicate;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 
@@ -63,6 +65,16 @@ public final class LineScreen {
         this.heldKbps = heldKbps;
         this.minScore = lineup.minScore(rank);
         this.state = state;
+    }
+
+    /** Every line is read at every survey, and a stream costs more than a home's few screens do. */
+    static boolean any(List<LineScreen> screens, Predicate<LineScreen> test) {
+        for (int i = 0; i < screens.size(); i++) {
+            if (test.test(screens.get(i))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Its reports may be of any age, so they show no room for another screen's raise. */

@@ -129,7 +129,7 @@ public final class SharedLine {
      * packets, so no screen makes one beside a higher priority. Returns whether any is offered; the others then have their dues.
      */
     private boolean offerTrials(LineRate rate) {
-        if (ratedKbps > 0 || rate.fails() || !rate.canLower()) {
+        if (ratedKbps > 0 || rate.fails() || !rate.canLower() || !LineScreen.any(movable, LineScreen::needsTrial)) {
             return false;
         }
         int firstRank = screens.stream().mapToInt(screen -> screen.rank).min().orElseThrow();

@@ -220,8 +220,8 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     private void start(Loop counting, LaneSettings settings, AgentSettings agent) {
         Address advertised = settings.advertise() != null ? settings.advertise() : door.address();
-        ViewerLane viewers =
-                new ViewerLane(ladders, door, cuts.holdingFor(platform.network().bursts()), clock::sleptUntilMs);
+        ViewerLane viewers = new ViewerLane(
+                ladders, door, cuts.holdingFor(platform.network().bursts()), platform::crew, clock::sleptUntilMs);
         Allowance takeovers = new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0);
         SiteLogLines log = new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop);
         PlanningTurns turns =

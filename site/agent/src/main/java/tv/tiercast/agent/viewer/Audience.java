@@ -45,7 +45,7 @@ public final class Audience {
         ladders = lane.ladders().viewForSite();
         addresses = new AddressGuard(lane.ladders(), ladders);
         ports = new PortGuard(sessions);
-        lines = new PortLines(ladders);
+        lines = new PortLines(ladders, lane.crew());
         queue = new AgentRequestQueue(
                 announcer, site, addresses, ports, new PackageGuard(ladders, ports), lane.sleptUntilMs());
         standbyAnnouncer = new StandbyAnnouncer(sessions, announcer, keyring, site, lane);

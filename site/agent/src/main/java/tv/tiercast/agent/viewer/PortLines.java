@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ import tv.tiercast.core.link.LastDivision;
 import tv.tiercast.core.link.LineScreen;
 import tv.tiercast.core.link.SharedLine;
 import tv.tiercast.protocol.site.LineLimit;
+import tv.tiercast.runtime.Crew;
 
 /**
  * The sessions whose tickets name a port, as of the last survey. Those that name the same one share a line, which their reports
@@ -29,6 +32,9 @@ final class PortLines {
     // A further screen cannot join, since each request looks at all those of its lines.
     private static final int MAX_SCREENS = 64;
     private static final int MAX_SCREENS_WITH_RATE = 1_024;
+
+    /** So many take about a third of a millisecond, which is worth waking a thread for. */
+    private static final int LINES_IN_A_JOB = 128;
 
     /** A session on the lines that one port has under one table of rates. It lasts for as long as each survey adds it. */
     static final class Member {
@@ -90,13 +96,15 @@ final class PortLines {
             .thenComparingInt(Rated::kbps);
 
     private final Ladders ladders;
+    private final Supplier<Crew> crew;
     private final Map<String, Line> byPort = new LinkedHashMap<>(0);
     private final Map<Rated, Line> byRate = new TreeMap<>(INNER_FIRST);
     private final List<Member> surveyed = new ArrayList<>(0);
     /** Counts from 1, so that a member which no survey has added is of none. */
     private long survey = 1;
 
-    PortLines(Ladders ladders) {
+    PortLines(Ladders ladders, Supplier<Crew> crew) {
+        this.crew = crew;
         this.ladders = ladders;
     }
 
@@ -149,20 +157,35 @@ final class PortLines {
 
     /** Gives each added session its state, and the planner the limits of the lines that those could overfill. */
     void divide(long nowMs, ObjIntConsumer<Session> states, Consumer<LineLimit> limits) {
-        for (Map<?, Line> innerFirst : List.of(byPort, byRate)) {
-            for (Iterator<Line> lines = innerFirst.values().iterator(); lines.hasNext(); ) {
-                Line line = lines.next();
-                dropUnsurveyed(line);
-                if (line.members.isEmpty()) {
-                    lines.remove();
-                } else if (line.isLimited()) {
-                    divide(line, nowMs, limits);
-                }
-            }
+        Lineup lineup = ladders.lineup();
+        // These share no screen, so a large site's are divided on several cores. A rate's lines may lie inside each
+        // other.
+        List<Crew.Job> jobs = new ArrayList<>();
+        for (List<Line> some : Lists.partition(limitedAmong(byPort), LINES_IN_A_JOB)) {
+            List<LineLimit> found = new ArrayList<>();
+            jobs.add(new Crew.Job(
+                    () -> some.forEach(line -> divide(line, lineup, nowMs, found::add)), () -> found.forEach(limits)));
         }
+        (jobs.size() > 1 ? crew.get() : Crew.NONE).run(jobs);
+        limitedAmong(byRate).forEach(line -> divide(line, lineup, nowMs, limits));
         for (Member member : surveyed) {
             states.accept(member.session, member.link);
         }
+    }
+
+    /** It first drops those screens and lines that the survey has not had. */
+    private List<Line> limitedAmong(Map<?, Line> all) {
+        List<Line> limited = new ArrayList<>(all.size());
+        for (Iterator<Line> lines = all.values().iterator(); lines.hasNext(); ) {
+            Line line = lines.next();
+            dropUnsurveyed(line);
+            if (line.members.isEmpty()) {
+                lines.remove();
+            } else if (line.isLimited()) {
+                limited.add(line);
+            }
+        }
+        return limited;
     }
 
     /** The limits of the session's lines, each with all its screens. Only the planner knows what those are about to hold. */
@@ -170,7 +193,7 @@ final class PortLines {
         List<LineLimit> limits = new ArrayList<>(0);
         for (Line line : asker.port == null ? List.<Line>of() : enter(asker, asker.port).lines) {
             if (line.isLimitedByReports() && line.hasGauge()) {
-                List<LineScreen> screens = screensOf(line, PortLines::channelHeldOrAsked);
+                List<LineScreen> screens = screensOf(line, ladders.lineup(), PortLines::channelHeldOrAsked);
                 limits.add(line.describe(SharedLine.limitByReports(screens, asker.filter(), nowMs)));
             }
             if (line.ratedKbps > 0) {
@@ -251,8 +274,8 @@ final class PortLines {
         return lines;
     }
 
-    private void divide(Line line, long nowMs, Consumer<LineLimit> limits) {
-        SharedLine.divide(screensOf(line, Session::channel), line.ratedKbps, nowMs, line.last, limits);
+    private static void divide(Line line, @Nullable Lineup lineup, long nowMs, Consumer<LineLimit> limits) {
+        SharedLine.divide(screensOf(line, lineup, Session::channel), line.ratedKbps, nowMs, line.last, limits);
         for (Member member : line.members) {
             member.link = member.screen == null ? member.link : member.screen.state();
             member.screen = null;
@@ -264,11 +287,11 @@ final class PortLines {
         return session.isMember() ? session.channel() : session.requests.askedChannel();
     }
 
-    private List<LineScreen> screensOf(Line line, ToIntFunction<Session> channelOf) {
+    private static List<LineScreen> screensOf(Line line, @Nullable Lineup lineup, ToIntFunction<Session> channelOf) {
         List<LineScreen> screens = new ArrayList<>(line.members.size());
         for (Member member : line.members) {
             Session session = member.session;
-            LineScreen screen = screen(session, channelOf.applyAsInt(session), member.link);
+            LineScreen screen = screen(session, lineup, channelOf.applyAsInt(session), member.link);
             if (screen != null) {
                 if (session.mayHoldUndated()) {
                     screen.doubtReports();
@@ -283,8 +306,7 @@ final class PortLines {
         return screens;
     }
 
-    private @Nullable LineScreen screen(Session session, int channel, int link) {
-        Lineup lineup = ladders.lineup();
+    private static @Nullable LineScreen screen(Session session, @Nullable Lineup lineup, int channel, int link) {
         Ladder ladder = lineup == null ? null : lineup.ladder(channel);
         return lineup == null || ladder == null
                 ? null

@@ -2,12 +2,15 @@ package tv.tiercast.agent.viewer;
 
 import java.net.InetSocketAddress;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import tv.tiercast.runtime.Allowance;
 import tv.tiercast.runtime.BurstSender;
+import tv.tiercast.runtime.Crew;
 
 /**
  * What the audiences of one lane share.
  *
+ * @param crew starts its threads when it is first asked for
  * @param sleptUntilMs as {@link Entrance#sleptUntilMs}
  * @param notices viewers that may be told, unasked, where an agent is
  * @param briefs viewers that may be described to the standbys
@@ -18,6 +21,7 @@ public record ViewerLane(
         Ladders ladders,
         Door door,
         BurstSender bursts,
+        Supplier<Crew> crew,
         LongSupplier sleptUntilMs,
         CallQuota calls,
         Allowance notices,
@@ -38,11 +42,12 @@ public record ViewerLane(
         ViewerEndpoint endpoint(InetSocketAddress address, int site, long viewer, Credential ticket);
     }
 
-    public ViewerLane(Ladders ladders, Door door, BurstSender bursts, LongSupplier sleptUntilMs) {
+    public ViewerLane(Ladders ladders, Door door, BurstSender bursts, Supplier<Crew> crew, LongSupplier sleptUntilMs) {
         this(
                 ladders,
                 door,
                 bursts,
+                crew,
                 sleptUntilMs,
                 new CallQuota(),
                 new Allowance(NOTICES_PER_S, BURST_MS),
