@@ -20,6 +20,7 @@ import tv.tiercast.core.plan.draft.MoveReasons;
 import tv.tiercast.core.plan.draft.RecordWriter;
 import tv.tiercast.core.plan.hold.SiteHolds;
 import tv.tiercast.core.plan.ration.AmplePlan;
+import tv.tiercast.core.plan.ration.FreeRequests;
 import tv.tiercast.core.plan.ration.OfferBar;
 import tv.tiercast.core.plan.ration.Rationing;
 import tv.tiercast.core.plan.ration.SiteSurvey;
@@ -141,7 +142,6 @@ public final class SitePlanner {
         Occasion now = new Occasion(ledger, lineup, links, roster, work, changed, new OfferBar(), barred);
         Decision decision = decide(now, holds);
         while (decision == null) {
-            survey = null;
             now = now.with(measurements.takeChanges(ledger.size()));
             decision = decide(now, holds);
         }
@@ -245,6 +245,12 @@ public final class SitePlanner {
             draft = now.draft();
             holds.followWaiting(draft, now.changed);
         }
+        Decision free = survey != null && onlyRequestsAreNew(now, holds)
+                ? FreeRequests.decideUnsurveyed(draft, survey, holds, now.work.requests(), now.work.mostRiders())
+                : null;
+        if (free != null) {
+            return draft.misusesLine() ? null : free;
+        }
         Rationing rationing = rationing(now, draft, holds);
         rationing.settle(false);
         if (draft.changesPictures()) {
@@ -262,6 +268,17 @@ public final class SitePlanner {
         }
         return rationing.finish(
                 idle ? rationing.admit(now.work.requests(), now.work.frugal(), now.work.mostRiders()) : 0);
+    }
+
+    /** Whether a survey could find nothing to do before the requests, at a site that is short. */
+    private static boolean onlyRequestsAreNew(Occasion now, SiteHolds holds) {
+        return now.changed != null
+                && now.changed.isEmpty()
+                && now.work.budget() == null
+                && now.ledger.parked() == 0
+                && holds.wasScarce()
+                && !holds.isReviewDue(now.ledger)
+                && !holds.isRaiseDue();
     }
 
     /** A cut, an opening or a new lineup: everyone is placed anew, and requests wait. */

@@ -53,6 +53,11 @@ public final class BarredRises {
         return exemptGroups.contains(heldGroup(seat));
     }
 
+    /** Whether anyone may be barred from anything. */
+    public boolean isAny() {
+        return !tiersByRank.isEmpty() || !visited.isEmpty();
+    }
+
     /** Those whose bars or exemptions are this record's own. */
     public IntSet channels() {
         return tiersByRank.keySet();

@@ -159,6 +159,16 @@ public final class Draft {
         return anyEdited(seat -> seat.kbps != seat.heldKbps);
     }
 
+    /** Whether anyone is above the tier that it holds on its channel. */
+    public boolean raisesAnyone() {
+        return anyEdited(seat -> seat.heldKbps != Seat.ARRIVING && seat.kbps > seat.heldKbps);
+    }
+
+    /** Whether anyone is below it. */
+    public boolean lowersAnyone() {
+        return anyEdited(seat -> seat.kbps < seat.heldKbps);
+    }
+
     /** Whether anyone is parked or resumed. */
     public boolean changesPictures() {
         return anyEdited(seat -> (seat.kbps == 0) != (seat.heldKbps == 0));
@@ -170,7 +180,12 @@ public final class Draft {
                 return true;
             }
         }
-        return !edited.isEmpty() && edited.values().stream().anyMatch(test);
+        for (Seat seat : edited.values()) {
+            if (test.test(seat)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Before a look at many of the viewers. */

@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
@@ -53,6 +52,9 @@ public final class SiteHolds {
     private boolean wereTimed;
 
     private long offeredToAllMs;
+
+    /** Of the first record since the timers were last run. */
+    private long timersLeftMs = Long.MAX_VALUE;
 
     /** A claimant that has missed its turn is measured again, and has had no offer since. */
     private boolean claimantIsBack;
@@ -220,9 +222,17 @@ public final class SiteHolds {
     /** The channels in which nobody moves up unasked, since a surfer's group there will soon close. */
     public IntSet visitedChannels(Ledger ledger) {
         return keepsRoomForSurfers() && !wave && ledger.parked() == 0
-                ? surfers.visitedChannels(
-                        channel -> Stream.of(timers).noneMatch(rank -> rank.isOverdue(channel, nowMs)), nowMs)
+                ? surfers.visitedChannels(this::hasNobodyOverdue, nowMs)
                 : IntSet.of();
+    }
+
+    private boolean hasNobodyOverdue(int channel) {
+        for (RaiseTimers rank : timers) {
+            if (rank.isOverdue(channel, nowMs)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** How often surfers have lately moved a channel's viewers; 0 unless their room is kept. */
@@ -261,11 +271,23 @@ public final class SiteHolds {
      */
     public void notePassedOver(IntFunction<int[]> channelsOfRank, boolean offered) {
         if (timesRaises()) {
+            long sinceMs = wereTimed ? Math.min(timersLeftMs, nowMs) : offeredToAllMs;
             for (int rank = 0; rank < timers.length; rank++) {
-                timers[rank].run(channelsOfRank.apply(rank), offered, wereTimed ? nowMs : offeredToAllMs, nowMs);
+                timers[rank].run(channelsOfRank.apply(rank), offered, sinceMs, nowMs);
             }
         }
         wereTimed = timesRaises();
+        timersLeftMs = Long.MAX_VALUE;
+    }
+
+    /** Whether a record that offers nothing may {@link #leaveTimers}. It may not be the one with which they start or stop. */
+    public boolean mayLeaveTimers() {
+        return wereTimed == timesRaises();
+    }
+
+    /** In place of {@link #notePassedOver}. Whoever the next call finds has then waited since now, and a review makes one in time. */
+    public void leaveTimers() {
+        timersLeftMs = Math.min(timersLeftMs, nowMs);
     }
 
     /** Whether the review that is due is a wave of recovery. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Iterator;
 import java.util.function.IntPredicate;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Change;
@@ -101,9 +102,16 @@ final class Surfers {
 
     /** Those of the channels that they are on which pass a test. */
     IntSet visitedChannels(IntPredicate test, long nowMs) {
-        visits.values().removeIf(visit -> visit.keptUntilMs <= nowMs);
-        return IntOpenHashSet.toSet(
-                visits.values().stream().mapToInt(Visit::channel).filter(test));
+        IntSet channels = new IntOpenHashSet(visits.size());
+        for (Iterator<Visit> each = visits.values().iterator(); each.hasNext(); ) {
+            Visit visit = each.next();
+            if (visit.keptUntilMs <= nowMs) {
+                each.remove();
+            } else if (test.test(visit.channel)) {
+                channels.add(visit.channel);
+            }
+        }
+        return channels;
     }
 
     /** When the last of their holds ends. */

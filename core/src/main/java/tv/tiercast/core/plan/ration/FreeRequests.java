@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan.ration;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -9,8 +11,11 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.plan.draft.Decision;
 import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.core.plan.draft.MoveReasons;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.core.plan.hold.SiteHolds;
 import tv.tiercast.core.plan.solve.Preference;
@@ -21,8 +26,8 @@ import tv.tiercast.protocol.site.SiteRequest;
  * that is sent anyway can serve. They need no claim worked out and no offer, and their order matters to nobody, so several
  * share a record. At a large site nearly all requests are such, and a record costs far more than a seat.
  */
-final class FreeRequests {
-    private final SurveyedDraft site;
+public final class FreeRequests {
+    private final SiteSurvey survey;
     private final Draft draft;
     private final SiteHolds holds;
     /** What each rank could be offered. Null if nobody waits behind the request, which then gets its offer in any case. */
@@ -36,11 +41,31 @@ final class FreeRequests {
 
     private int riders;
 
-    FreeRequests(SurveyedDraft site, SiteHolds holds, long @Nullable [] roomKbps) {
+    FreeRequests(Draft draft, SiteSurvey survey, SiteHolds holds, long @Nullable [] roomKbps) {
         this.roomKbps = roomKbps;
         this.holds = holds;
-        this.site = site;
-        this.draft = site.draft;
+        this.survey = survey;
+        this.draft = draft;
+    }
+
+    /**
+     * A record of those with which the requests begin, made without a look at any channel's viewers. Call it only if the survey
+     * has seen every link state, and no offer is due. The draft has moved nobody, and stays so if this returns null.
+     */
+    public static @Nullable Decision decideUnsurveyed(
+            Draft draft, SiteSurvey survey, SiteHolds holds, List<SiteRequest> requests, int mostRiders) {
+        long[] roomKbps = requests.size() > 1 ? survey.unclaimedKbps : null;
+        if (!survey.stands || (requests.size() > 1 && roomKbps == null) || !holds.mayLeaveTimers()) {
+            return null;
+        }
+        FreeRequests free = new FreeRequests(draft, survey, holds, roomKbps);
+        int settled = free.settle(requests, mostRiders);
+        if (settled == 0) {
+            return null;
+        }
+        survey.outdated.addAll(free.changedChannels);
+        holds.leaveTimers();
+        return new Decision(draft, new MoveReasons(Priorities.COUNT, holds.isWave()), settled, free.riders);
     }
 
     /** Settles those with which these requests begin, in a draft that has moved nobody, and returns how many. */
@@ -52,8 +77,12 @@ final class FreeRequests {
                 && settle(requests.get(settled), riders < mostRiders)) {
             settled++;
         }
-        changedChannels.forEach(site::surveyAnew);
         return settled;
+    }
+
+    /** The survey is out of date for these. */
+    IntSet changedChannels() {
+        return changedChannels;
     }
 
     /** How many of those were no renewals. */
@@ -73,7 +102,7 @@ final class FreeRequests {
         // Room that comes free goes at once to those who are parked, or left above their links.
         if (!mayRide
                 || draft.beganWithParked()
-                || !site.survey.isServed()
+                || !survey.isServed()
                 || draft.keepsPlace(request)
                 || leavesGroupToRiders(present)) {
             return false;
@@ -91,6 +120,7 @@ final class FreeRequests {
         }
         if (RequestScreening.passes(draft, request, present)) {
             replace(present, seat);
+            draft.classify(seat, requireNonNull(draft.lineup.ladder(seat.channel)));
         }
         return true;
     }

@@ -50,11 +50,16 @@ public final class Rationing {
     /** Surfers keep no room at the price of a refusal. */
     private boolean blocksRequest;
 
+    /** The channels that free requests have changed since they were surveyed; null if the survey is that of the draft. */
+    private @Nullable IntSet unsurveyed;
+
     private int favouredRank = Priorities.COUNT;
 
-    /** Brings the survey up to date. It is either empty, or the one that the ledger's last record left. */
+    /** Brings the survey up to date. It is either empty, or the one that the ledger's last record or a rejected draft left. */
     public Rationing(Draft draft, SiteSurvey survey, SiteHolds holds, OfferBar bar) {
         boolean whole = survey.channels.isEmpty();
+        survey.stands = false;
+        survey.unclaimedKbps = null;
         survey.follow(draft.barred.visited(), holds::timesShaken);
         int[] channels = whole ? draft.ledger.groups().channels() : survey.outdated.toIntArray();
         this.site = new SurveyedDraft(draft, survey, channels.length);
@@ -164,10 +169,21 @@ public final class Rationing {
         if (requests.isEmpty()) {
             return 0;
         }
-        FreeRequests free = new FreeRequests(site, holds, requests.size() > 1 ? claims.unclaimedKbps() : null);
+        long[] roomKbps = requests.size() > 1 ? claims.unclaimedKbps() : null;
+        FreeRequests free = new FreeRequests(draft, site.survey, holds, roomKbps);
         int settled = free.settle(requests, mostRiders);
+        if (settled == 0) {
+            return admitFirst(requests, frugal) ? 1 : 0;
+        }
         riders = free.riders();
-        return settled == 0 && admitFirst(requests, frugal) ? 1 : settled;
+        site.survey.unclaimedKbps = roomKbps;
+        // Only the judging of offers, and the timers that an offer has ended, need to see the site after these.
+        if (offered || fits > judgedFits || !draft.barred.channels().isEmpty() || !holds.mayLeaveTimers()) {
+            free.changedChannels().forEach(site::surveyAnew);
+        } else {
+            unsurveyed = free.changedChannels();
+        }
+        return settled;
     }
 
     /**
@@ -239,10 +255,12 @@ public final class Rationing {
     /**
      * Ends the record, which has settled so many requests, and leaves the survey and the holds ready for the next.
      *
-     * @return null if the draft is rejected. The survey is then spoilt.
+     * @return null if the draft is rejected. The next then surveys again only the channels that this one has touched.
      */
     public @Nullable Decision finish(int settled) {
         if (!judge()) {
+            site.survey.outdated.addAll(draft.editedChannels());
+            site.survey.outdated.addAll(draft.barred.channels());
             return null;
         }
         if (denied) {
@@ -251,15 +269,25 @@ public final class Rationing {
         if (offered) {
             holds.noteOffer(draft.ledger);
         }
-        // A visit that fills the site to its last 1% shows that the room is still the surfers'.
-        long roomKbps =
-                holds.isRestless() || leavesMoreThanMargin(budgetKbps) ? budgetKbps : budgetKbps - budgetKbps / 100;
-        holds.notePassedOver(rank -> claims.passedOverNumbers(rank, roomKbps), offered);
+        if (unsurveyed == null) {
+            runTimers();
+        } else {
+            holds.leaveTimers();
+        }
+        site.survey.stands = true;
         site.survey.outdated.clear();
+        site.survey.outdated.addAll(unsurveyed == null ? IntSet.of() : unsurveyed);
         // What a viewer is given becomes what it holds, which may change its preference.
         draft.forEachRearrangedChannel(site.survey.outdated::add);
         site.survey.outdated.addAll(draft.barred.channels());
         return new Decision(draft, new MoveReasons(cut ? Priorities.COUNT : favouredRank, recovering), settled, riders);
+    }
+
+    private void runTimers() {
+        // A visit that fills the site to its last 1% shows that the room is still the surfers'.
+        long roomKbps =
+                holds.isRestless() || leavesMoreThanMargin(budgetKbps) ? budgetKbps : budgetKbps - budgetKbps / 100;
+        holds.notePassedOver(rank -> claims.passedOverNumbers(rank, roomKbps), offered);
     }
 
     /** Returns whether the draft stands. No rank may open or enter a group unless the claims above it still fit beside what it has. */
@@ -282,7 +310,7 @@ public final class Rationing {
                 bar.redraft();
             }
         }
-        if (!bar.hasRejected() && new Risers(site, claims).changeBars()) {
+        if (!bar.hasRejected() && Risers.mayChangeBars(draft) && new Risers(site, claims).changeBars()) {
             bar.redraft();
         }
         judgedFits = fits;

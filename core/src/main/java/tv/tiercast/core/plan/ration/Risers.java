@@ -39,6 +39,11 @@ final class Risers {
                 .toList();
     }
 
+    /** Most drafts raise nobody and bar nothing, which shows without a look at their channels. */
+    static boolean mayChangeBars(Draft draft) {
+        return draft.raisesAnyone() || (draft.barred.isAny() && draft.lowersAnyone());
+    }
+
     /** Changes the draft's bars as its result demands. If it returns true, the draft must be made again. */
     boolean changeBars() {
         return exemptTheLowered() || IntStream.range(0, Priorities.COUNT - 1).anyMatch(this::barFromRoomOf);

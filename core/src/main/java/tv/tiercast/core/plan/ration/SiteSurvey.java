@@ -40,8 +40,14 @@ public final class SiteSurvey {
 
     private static final double[] WEIGHTS = {1, 16, 1_000};
 
-    /** Channels whose viewers have changed since they were surveyed. */
+    /** Channels whose viewers have changed since they were surveyed, or that were surveyed for a draft which has yet to stand. */
     final IntSet outdated = new IntLinkedOpenHashSet(0);
+
+    /** It is of a draft that stood, which only {@link FreeRequests} have followed. */
+    boolean stands;
+
+    /** {@link WaitingClaims#unclaimedKbps} before those, or null if it was not worked out. */
+    long @Nullable [] unclaimedKbps;
 
     final List<ChannelSurvey> channels = new ArrayList<>();
     final MenuSearch search = new MenuSearch();
@@ -198,6 +204,7 @@ public final class SiteSurvey {
 
     /** Replaces a channel's survey; null when nobody watches it. */
     public void put(int channel, @Nullable ChannelSurvey survey) {
+        outdated.add(channel);
         int index = indexOf(channel);
         if (index >= 0) {
             count(channels.get(index), -1);

@@ -46,7 +46,9 @@ final class SurveyedDraft {
         if (audience.size() == 0) {
             survey.put(audience.ladder.number(), null);
         } else {
-            put(audience, menu(audience.ladder, audience.census));
+            ChannelSurvey last = survey.get(audience.ladder.number());
+            Census census = audience.census;
+            put(audience, last != null && last.menu.isOf(census) ? last.menu : menu(audience.ladder, census));
         }
     }
 
