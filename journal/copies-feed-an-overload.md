@@ -32,3 +32,13 @@ The larger run's first seconds were slow too, and the sites' own process may hav
 - **Earned patience did not hide the pause here.** The others noticed each after 100 to 160 ms.
 - **Stale work is small.** In the simulator, at 24 sites, the woken controller's answers made three times the usual frames for a quarter of a second, and relays added about a third to the receipts for 3 s.
 - **Repeats do not back off for too long.** A new route repeats at once.
+
+## At full size
+
+A run of `restarts` at two million viewers, on a build with the paced handshakes but none of the other changes, showed the same loop: the one leader passed 60,000 to 70,000 packets a second each way for up to 5 s after a pause, against 45,000 otherwise. Its logs showed three more things.
+
+| Seen | Now |
+|---|---|
+| Each pause was noticed after 90 to 120 ms. But three of the four elections then took 230 to 800 ms, against 40 in the one whose cold voter had not yet opened its site port. That voter's cores were full of handshakes, compilers and warm-ups, and its shards waited three times as long as they ran. | The shards' and the log's threads have three times an ordinary thread's share, where the system allows it. |
+| After five of the eight pauses and isolations, some shards were elected a second time as the absent controller returned. It read the reports of a vacancy that had waited for it, had the longest log, and stood. | No report is sent to a replica that is down. |
+| By reading: an append that is too large for a datagram was repeated whole on its link up to three times in the first quarter of a second, before the controller had read it. Every site's cut is such an append. | It is not repeated until the controller says that it has read it. |

@@ -3,6 +3,7 @@ package tv.tiercast.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +42,27 @@ class StarvedVoterTest {
         cluster.run(200);
 
         assertThat(termsAfterLosingTheLeader(cluster)).isEqualTo(1);
+    }
+
+    /** The slow election leaves reports of its own term on the way to the old leader, which has the longest log. */
+    @ParameterizedTest
+    @CsvSource({"0", "1", "2", "3"})
+    void aPausedLeaderThatWakesAfterASlowElectionDoesNotStand(long seed) {
+        ReplicationCluster cluster = settled(seed);
+        cluster.machine(2).starveLoops("shards", Duration.ofMillis(500));
+        cluster.world.network().blockOneWay(List.of(cluster.machine(0)), cluster.others(0));
+        cluster.run(20);
+        cluster.machine(0).pause();
+        cluster.run(1_500);
+        Replica survivor = cluster.node(1).chains.get(0).replica;
+        long term = survivor.term();
+        assertThat(survivor.leader()).isEqualTo(1);
+
+        cluster.world.network().healAll();
+        cluster.machine(0).resume();
+        cluster.run(1_000);
+
+        assertThat(survivor.term()).isEqualTo(term);
     }
 
     private static ReplicationCluster settled(long seed) {

@@ -218,6 +218,11 @@ public final class AppendLog {
         segments.dropBefore(position);
     }
 
+    /** The loop that every sync waits for. */
+    public Loop writerLoop() {
+        return writer;
+    }
+
     /** A loop that may block on the disk without holding up the log: the place to write snapshots. */
     public Loop upkeepLoop() {
         return upkeep;

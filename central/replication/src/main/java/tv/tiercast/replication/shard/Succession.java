@@ -174,6 +174,8 @@ final class Succession {
             TreeSet<Integer> others = new TreeSet<>(shard.placement().replicas());
             others.addAll(shard.otherMembers());
             others.remove(shard.self());
+            // One that is down would read it on its return, and stand against the leader that was elected meanwhile.
+            others.removeIf(id -> !shard.host.isUp(id));
             others.forEach(id -> shard.send(id, PeerMessage.newBuilder().setVacancy(vacancy)));
         }
     }
