@@ -83,7 +83,7 @@ public final class BatchReader {
         do {
             readBatch();
             pausedNanos = loop.nowNanos();
-        } while (reading && pausedNanos - startNanos < shareNanos);
+        } while (reading && pausedNanos - startNanos < shareNanos && !loop.isHurried());
         if (reading) {
             loop.execute(readOn);
         }

@@ -11,6 +11,13 @@ public interface Loop extends Executor {
     /** A monotonic clock, shared by all loops of one node, with an arbitrary origin. */
     long nowNanos();
 
+    /** While this is on, work that may take long turns takes short ones, so that the sockets are read soon. Any thread may call it. */
+    default void setHurried(boolean on) {}
+
+    default boolean isHurried() {
+        return false;
+    }
+
     default long nowMs() {
         return Math.floorDiv(nowNanos(), 1_000_000L);
     }

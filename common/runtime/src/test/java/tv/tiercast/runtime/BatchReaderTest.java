@@ -16,12 +16,15 @@ class BatchReaderTest {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private long nowNanos;
     private int batches;
+    private boolean hurried;
 
     @Test
     void itYieldsAfterEachBatchUnlessOtherWorkHasKeptItWaiting() {
-        Loop loop = fake(
-                Loop.class,
-                (name, first) -> name.equals("execute") ? (Object) tasks.add((Runnable) first) : (Object) nowNanos);
+        Loop loop = fake(Loop.class, (name, first) -> switch (name) {
+            case "execute" -> tasks.add((Runnable) first);
+            case "isHurried" -> hurried;
+            default -> nowNanos;
+        });
         DatagramBatch full = fake(DatagramBatch.class, (name, first) -> DatagramBatch.MAX_SIZE);
         BatchReader reader = new BatchReader(loop, () -> full, (batch, backlog) -> {
             batches++;
@@ -38,6 +41,11 @@ class BatchReaderTest {
         tasks.remove().run();
         assertThat(batches).isEqualTo(32);
         assertThat(tasks).hasSize(1);
+
+        hurried = true;
+        nowNanos += 30 * BATCH_NANOS;
+        tasks.remove().run();
+        assertThat(batches).as("while a cut waits").isEqualTo(33);
     }
 
     @Test

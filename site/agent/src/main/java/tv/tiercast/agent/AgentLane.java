@@ -93,7 +93,10 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
                 () -> forwarder.sendNow(clock.nowMs()));
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
         id = platform.randomLong() | 1;
-        pulse = new Pulse(platform.network(), settings.route(settings.forwarder()), pulses, id);
+        pulse = new Pulse(platform.network(), settings.route(settings.forwarder()), pulses, id, () -> {
+            platform.hurry();
+            cuts.onWarned();
+        });
         loop.execute(() -> start(counting, settings, agent));
     }
 
@@ -280,9 +283,12 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
     }
 
     private void advanceWoken() {
+        rounds.run();
         // A site that wakes itself again waits for the next turn.
         long endNanos = loop.nowNanos() + WOKEN_SLICE_NANOS;
-        for (int due = woken.size(); due > 0 && (loop.nowNanos() - endNanos < 0 || cuts.holdsLane()); due--) {
+        for (int due = woken.size();
+                due > 0 && ((loop.nowNanos() - endNanos < 0 && !loop.isHurried()) || cuts.holdsLane());
+                due--) {
             advance(woken.element());
             woken.remove();
         }

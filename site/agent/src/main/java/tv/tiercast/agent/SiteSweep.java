@@ -51,7 +51,7 @@ final class SiteSweep implements Runnable {
             return;
         }
         while (next < chores.size()) {
-            if (loop.nowNanos() - startNanos > (patient ? SLICE_NANOS : PATIENCE_NANOS)) {
+            if (loop.nowNanos() - startNanos > (patient || loop.isHurried() ? SLICE_NANOS : PATIENCE_NANOS)) {
                 scheduled = true;
                 loop.schedule(0, NANOSECONDS, this); // unlike a task, a timer waits for a look at the sockets
                 return;

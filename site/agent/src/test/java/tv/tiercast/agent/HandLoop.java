@@ -9,6 +9,17 @@ import tv.tiercast.runtime.Loop;
 public class HandLoop implements Loop {
     protected final Queue<Runnable> timers = new ArrayDeque<>();
     protected long nowNanos;
+    private boolean hurried;
+
+    @Override
+    public void setHurried(boolean on) {
+        hurried = on;
+    }
+
+    @Override
+    public boolean isHurried() {
+        return hurried;
+    }
 
     @Override
     public long nowNanos() {

@@ -369,6 +369,9 @@ final class ForwardedSite {
             capacity = readings.capacity();
             LongList changed = fanout.setCapacity(SiteReadings.kbpsOf(capacity), nowUs);
             agents.forEach(agent -> outbox.add(agent, event().setCapacity(capacity)));
+            if (linkKbps() < delivered.ledger().loadKbps()) {
+                colleagues.warnOwner();
+            }
             if (!changed.isEmpty()) {
                 announce(changed, List.of(), nowUs, 0);
             }

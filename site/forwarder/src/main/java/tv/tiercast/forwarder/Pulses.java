@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.PulsePatience.Verdict;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
@@ -35,6 +36,13 @@ final class Pulses {
     Verdict verdictOn(Link agent, long laneId) {
         Beat beat = beating.get(new LaneKey(agent.peer().name(), laneId));
         return beat == null ? Verdict.SILENT : beat.late() ? Verdict.LATE : Verdict.PROMPT;
+    }
+
+    /** The link on which that lane's pulses come, unless it is silent. Any thread may ask. */
+    @Nullable
+    Link linkOf(Link agent, long laneId) {
+        Beat beat = beating.get(new LaneKey(agent.peer().name(), laneId));
+        return beat == null ? null : beat.link();
     }
 
     /** Call it, and {@link #onClose}, on the link's loop. */

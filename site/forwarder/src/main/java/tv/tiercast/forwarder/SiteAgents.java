@@ -136,6 +136,16 @@ final class SiteAgents {
         }
     }
 
+    /** The owner has been sent a reading that calls for a cut. Its pulse has a thread of its own, which can hurry a busy lane. */
+    void warnOwner() {
+        attending.forEach((agent, attendance) -> {
+            Link pulse = attendance.getEpoch() == 0 ? null : pulses.linkOf(agent, attendance.getLaneId());
+            if (pulse != null) {
+                outbox.add(pulse, event());
+            }
+        });
+    }
+
     void brief(Link from, Briefing briefing) {
         tellOthers(from, event().setBriefing(briefing), briefing.getLostHoldsCount() > 0);
     }

@@ -70,7 +70,7 @@ final class DatagramBacklog<T> {
         long startNanos = loop.nowNanos();
         long shareNanos = Math.min(OVERDUE_TURN_NANOS, 2 * (startNanos - sharedNanos));
         // The last is left to the turn that is due.
-        while (waiting.size() > 1 && isOverdue() && loop.nowNanos() - startNanos < shareNanos) {
+        while (waiting.size() > 1 && isOverdue() && loop.nowNanos() - startNanos < shareNanos && !loop.isHurried()) {
             handleOldest();
         }
         sharedNanos = loop.nowNanos();
@@ -82,7 +82,9 @@ final class DatagramBacklog<T> {
         long turnNanos = Longs.constrainToRange(startNanos - pausedNanos, SHORTEST_TURN_NANOS, LONGEST_TURN_NANOS);
         do {
             handleOldest();
-        } while (!waiting.isEmpty() && loop.nowNanos() - startNanos < (isOverdue() ? OVERDUE_TURN_NANOS : turnNanos));
+        } while (!waiting.isEmpty()
+                && loop.nowNanos() - startNanos
+                        < (loop.isHurried() ? SHORTEST_TURN_NANOS : isOverdue() ? OVERDUE_TURN_NANOS : turnNanos));
         if (waiting.isEmpty()) {
             waiting = new LinkedHashMap<>(); // a map never shrinks
         } else {

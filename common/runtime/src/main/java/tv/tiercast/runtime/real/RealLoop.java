@@ -35,6 +35,7 @@ public final class RealLoop implements Loop {
     private final Runnable turn = this::runTurn;
     private SkewedClock clock = new SkewedClock();
     private volatile boolean stopped;
+    private volatile boolean hurried;
 
     RealLoop(String name, BiConsumer<String, Throwable> onFailure) {
         this.name = name;
@@ -61,6 +62,16 @@ public final class RealLoop implements Loop {
     @Override
     public long nowNanos() {
         return clock.read(System.nanoTime());
+    }
+
+    @Override
+    public void setHurried(boolean on) {
+        hurried = on;
+    }
+
+    @Override
+    public boolean isHurried() {
+        return hurried;
     }
 
     /** For fault tests. Call it before the loop is given work. */

@@ -15,12 +15,16 @@ class DatagramBacklogTest {
     private final Queue<Runnable> timers = new ArrayDeque<>();
     private long nowNanos;
     private boolean areRepeated = true;
+    private boolean hurried;
     private int handled;
     private long longestWaitNanos;
 
     private final Loop loop = Reflection.newProxy(Loop.class, (proxy, method, arguments) -> {
         if (method.getName().equals("nowNanos")) {
             return nowNanos;
+        }
+        if (method.getName().equals("isHurried")) {
+            return hurried;
         }
         timers.add((Runnable) arguments[2]);
         return null;
@@ -84,6 +88,20 @@ class DatagramBacklogTest {
             }
             timers.remove().run();
         }
+    }
+
+    @Test
+    void aCutShortensEvenTheTurnsOfOverdueOnes() {
+        for (int i = 0; i < 10_000; i++) {
+            backlog.add(new Datagram(i, nowNanos));
+        }
+        nowNanos = 500 * MS;
+        hurried = true;
+
+        backlog.takeShare();
+        timers.remove().run();
+
+        assertThat(nowNanos).isBetween(501 * MS, 502 * MS);
     }
 
     @Test

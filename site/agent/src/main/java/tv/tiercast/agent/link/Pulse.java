@@ -2,6 +2,8 @@ package tv.tiercast.agent.link;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
@@ -13,7 +15,8 @@ import tv.tiercast.runtime.Redialer;
 
 /**
  * Shows the forwarder that a lane is alive. It has a link and a loop apart from the lane's, so a lane that is merely
- * busy, as in a storm, keeps its sites. It stops for a lane that is stuck.
+ * busy, as in a storm, keeps its sites. It stops for a lane that is stuck. A busy lane may not read its sockets for
+ * tens of milliseconds, so the forwarder also warns of a cut here.
  */
 public final class Pulse implements LinkHandler {
     private static final long PERIOD_MS = 20;
@@ -24,11 +27,13 @@ public final class Pulse implements LinkHandler {
 
     private final byte[] frame;
     private final Loop loop;
+    private final Runnable onWarning;
     private final Redialer redialer;
     private volatile boolean laneRan;
     private int pulsesSinceLaneRan;
 
-    public Pulse(Network network, Address forwarder, Loop loop, long laneId) {
+    public Pulse(Network network, Address forwarder, Loop loop, long laneId, Runnable onWarning) {
+        this.onWarning = onWarning;
         frame = ToForwarder.newBuilder().setPulse(laneId).build().toByteArray();
         this.loop = loop;
         redialer = new Redialer(network, forwarder, loop, SILENCE_MS, this);
@@ -62,7 +67,15 @@ public final class Pulse implements LinkHandler {
     }
 
     @Override
-    public void onFrame(Link link, byte[] heartbeat) {}
+    public void onFrame(Link link, byte[] heartbeat) {
+        try {
+            if (FromForwarder.parseFrom(heartbeat).getEventsCount() > 0) {
+                onWarning.run();
+            }
+        } catch (InvalidProtocolBufferException e) {
+            link.close(); // the lane's own link says why
+        }
+    }
 
     @Override
     public void onClose(Link link) {}

@@ -51,6 +51,12 @@ public final class CutsFirst {
         }
     }
 
+    /** A reading that calls for a cut waits in the lane's socket. Any thread may call it. */
+    public void onWarned() {
+        loop.setHurried(true);
+        loop.execute(() -> loop.schedule(0, NANOSECONDS, () -> loop.setHurried(holdsLane())));
+    }
+
     /** The same sender, whose bursts hold the lane. */
     public BurstSender holdingFor(BurstSender sender) {
         return new BurstSender() {
@@ -93,6 +99,7 @@ public final class CutsFirst {
 
     private void hold(int patiences) {
         progressed = false;
+        loop.setHurried(true);
         patience = loop.schedule(PATIENCE_MS, MILLISECONDS, () -> {
             if (progressed && patiences > 1) {
                 hold(patiences - 1);
@@ -103,6 +110,7 @@ public final class CutsFirst {
     }
 
     private void release() {
+        loop.setHurried(false);
         if (patience != null) {
             patience.cancel();
             patience = null;

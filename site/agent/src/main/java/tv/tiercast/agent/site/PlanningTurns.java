@@ -68,6 +68,7 @@ public final class PlanningTurns {
 
     private boolean hasTime() {
         return !cuts.holdsLane()
+                && !loop.isHurried()
                 && (records == 0
                         || (records < RECORDS_PER_SLICE * sliceNanos / SLICE_NANOS
                                 && loop.nowNanos() - beganNanos < sliceNanos));

@@ -51,6 +51,17 @@ class PlanningTurnsTest extends HandLoop {
     }
 
     @Test
+    void aWarningEndsTheSliceAndPlanningGoesOnAfterALookAtTheSockets() {
+        want(1, 1);
+        cuts.onWarned();
+        want(2, 2);
+        assertThat(done).hasToString("1");
+
+        assertThat(finish()).endsWith("|22|");
+        assertThat(isHurried()).isFalse();
+    }
+
+    @Test
     void aStormThatGetsFurtherHoldsPlanningForThreePatiencesAtMost() {
         cuts.note(0, true);
         want(1, 1);
@@ -86,6 +97,11 @@ class PlanningTurnsTest extends HandLoop {
         cuts.note(3, true);
 
         assertThat(finish()).isEqualTo("|111|1|");
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        task.run();
     }
 
     private void want(int site, int records) {
