@@ -105,7 +105,8 @@ class FaultMixTest {
     private void heal() {
         rig.world.network().setDatagramFaults(SimNetwork.DatagramFaults.NONE);
         rig.run(24_800);
-        // A raise may be stored at any moment, and nobody holds it in that instant. So the last step is only for such a case.
+        // A raise may be stored at any moment, and nobody holds it in that instant. So the last step is only for such a
+        // case.
         long version = rig.controllers.ledger.version();
         rig.run(100);
         if (rig.controllers.ledger.version() != version) {
