@@ -326,7 +326,8 @@ public final class ClusterNode implements Cluster {
                     "This disk may be older than the cluster, so nothing is served until {} have answered",
                     check.awaited());
         }
-        // After a restart, handshakes and compilers fill the cores just when another's fault would make every commit need this one.
+        // After a restart, handshakes and compilers fill the cores just when another's fault would make every commit
+        // need this one.
         IntStream.range(0, roster.directory().shardCount())
                 .mapToObj(mesh::loopOf)
                 .distinct()

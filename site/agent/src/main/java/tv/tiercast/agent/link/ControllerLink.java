@@ -222,9 +222,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
 
     /** Whether the controller has yet to say that it has read what this link carried at this time. */
     public boolean stillHolds(long sentMs) {
-        return isLinked()
-                && sentMs >= openedMs
-                && !progress.hasRead(sentMs);
+        return isLinked() && sentMs >= openedMs && !progress.hasRead(sentMs);
     }
 
     /** The frame that is being read was sent no earlier than this. */
