@@ -149,11 +149,13 @@ public final class SyntheticRun {
         Map<Boolean, List<Long>> byBurst = seconds.stream().collect(Collectors.partitioningBy(this::isInABurst));
         figures.put("calm", storesIn(total, byBurst.getOrDefault(false, List.of())));
         figures.put("burst", storesIn(total, byBurst.getOrDefault(true, List.of())));
-        figures.put(
-                "store_p99_by_second_ms",
-                seconds.stream()
-                        .map(second -> total.storesIn(second).percentileMs(99))
-                        .toList());
+        for (int percent : List.of(50, 99)) {
+            figures.put(
+                    "store_p" + percent + "_by_second_ms",
+                    seconds.stream()
+                            .map(second -> total.storesIn(second).percentileMs(percent))
+                            .toList());
+        }
         figures.put("unstored", sum(SyntheticSite::unstored));
     }
 
