@@ -259,6 +259,10 @@ public final class AgentSite implements Standing {
                 && ownership.highestEpoch() > delivered().owner().getEpoch();
     }
 
+    public boolean standsByAWellOwner() {
+        return !ownership.owned() && ownerDetector.isAtRest();
+    }
+
     public boolean standsByALivingOwner() {
         return !ownership.owned() && ownerDetector.ownerIsAlive();
     }
