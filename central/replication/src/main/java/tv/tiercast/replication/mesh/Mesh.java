@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.replication.wire.Hello;
 import tv.tiercast.replication.wire.Notice;
@@ -29,10 +28,6 @@ public final class Mesh {
     static final int PULSE_LANE = 0;
     static final int CONTROL_LANE = 1;
     static final int FIRST_SHARD_LANE = 2;
-    /** With more cores, each of a dozen shards gets a thread, since two that shared one would fill it first. */
-    private static final int FEW_CORES = 4;
-
-    private static final int DOZEN = 12;
     /** Of 3, 6 or 12 founders each leads every 3rd, 6th or 12th shard, so all its shards are of one family. */
     private static final int FAMILIES = 3;
 
@@ -45,7 +40,6 @@ public final class Mesh {
     private final MeshHandler handler;
     private final Map<Address, Address> routes;
     private final List<Loop> lanes = new ArrayList<>();
-    private final List<Loop> shardLoops = new ArrayList<>();
     private final Loop inboxLoop;
     private final Prober prober;
     private final Map<Integer, List<OutboundLink>> peers = new ConcurrentSkipListMap<>();
@@ -67,16 +61,8 @@ public final class Mesh {
         inboxLoop = platform.newLoop("peers", Urgency.PULSE);
         lanes.add(platform.newLoop("pulse", Urgency.PULSE));
         lanes.add(platform.newLoop("cluster"));
-        List<Loop> homes = IntStream.range(0, homesFor(platform.cores()))
-                .mapToObj(home -> platform.newLoop("shards-" + home))
-                .toList();
-        lanes.addAll(homes.subList(0, Math.min(FAMILIES, homes.size())));
-        for (int family = 0; family < FAMILIES; family++) {
-            Loop shared = lanes.get(shardLane(family));
-            Crowding crowding = new Crowding(shared.nowNanos());
-            for (Loop home : homes) {
-                shardLoops.add(new MovingLoop(shared, home, crowding));
-            }
+        for (int family = 0; family < Math.min(FAMILIES, platform.cores()); family++) {
+            lanes.add(platform.newLoop("shards-" + family));
         }
         Loop pulses = lanes.get(PULSE_LANE);
         PulsePace pace = new PulsePace(pulses.nowMs());
@@ -94,16 +80,7 @@ public final class Mesh {
 
     /** The loop of a shard; the control loop for a negative one. */
     public Loop loopOf(int shard) {
-        if (shard < 0) {
-            return lanes.get(CONTROL_LANE);
-        }
-        int homes = shardLoops.size() / FAMILIES;
-        return shardLoops.get(shard % FAMILIES * homes + (shard + shard / DOZEN) % homes);
-    }
-
-    /** How many threads the shards may spread over. One starts only when it is first needed. */
-    private static int homesFor(int cores) {
-        return cores <= FEW_CORES ? Integer.highestOneBit(cores) : Math.max(1, cores / DOZEN) * DOZEN;
+        return lanes.get(laneOf(shard));
     }
 
     /** Dials controllers of an unknown cluster, only to hear their notices, until {@link #dropSeeds}. */
