@@ -25,6 +25,7 @@ public final class HeapHeadroom {
     private static final Logger LOG = LoggerFactory.getLogger(HeapHeadroom.class);
     private static final Path OPEN_FILES = Path.of("/proc/self/fd");
     private static final long LEAST_BYTES = 64 << 20;
+    private static final long MOST_BYTES = 256 << 20;
     private static final int MAP_BYTES = 16 << 20;
     /** A safepoint may have to wait for one step. */
     private static final int STEP_BYTES = 128 << 10;
@@ -32,7 +33,7 @@ public final class HeapHeadroom {
     private static final long LOOK_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private volatile LongSupplier expectedBytes = () -> 0;
-    private long suppliedBytes;
+    private volatile long suppliedBytes;
 
     /** Keeps ahead of the heap from now on, on a thread of its own. */
     public static HeapHeadroom keep() {
@@ -48,11 +49,22 @@ public final class HeapHeadroom {
         expectedBytes = bytes;
     }
 
+    /** How far it keeps ahead of a heap of this size. */
+    public static long aheadOf(long heapBytes) {
+        return Math.max(LEAST_BYTES, Math.min(MOST_BYTES, heapBytes / 4));
+    }
+
+    /** Where it does nothing, nothing needs to be waited for, and this is the heap's limit. */
+    public long suppliedBytes() {
+        return suppliedBytes;
+    }
+
     /** Has the file supplied as far as is due for a heap of this size, and returns how far that is. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // one thread supplies
     long supply(FileChannel heap, long heapBytes) throws IOException {
         long limit = heap.size();
         long wanted = Math.max(
-                Math.min(expectedBytes.getAsLong(), limit / 2), heapBytes + Math.max(LEAST_BYTES, heapBytes / 4));
+                Math.min(expectedBytes.getAsLong(), limit / 2), heapBytes + aheadOf(heapBytes));
         suppliedBytes = Math.max(suppliedBytes, heapBytes);
         while (suppliedBytes < Math.min(limit, wanted)) {
             int bytes = (int) Math.min(MAP_BYTES, Math.min(limit, wanted) - suppliedBytes);
@@ -66,11 +78,12 @@ public final class HeapHeadroom {
     }
 
     private void run() {
-        Optional<Path> file = heapFile();
-        if (file.isEmpty()) {
-            return;
-        }
-        try (FileChannel heap = FileChannel.open(file.get())) {
+        heapFile().ifPresent(this::keepSupplying);
+        suppliedBytes = Runtime.getRuntime().maxMemory();
+    }
+
+    private void keepSupplying(Path file) {
+        try (FileChannel heap = FileChannel.open(file)) {
             while (true) {
                 supply(heap, Runtime.getRuntime().totalMemory());
                 LockSupport.parkNanos(LOOK_EVERY_NANOS);

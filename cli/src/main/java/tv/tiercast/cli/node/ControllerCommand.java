@@ -41,11 +41,6 @@ public final class ControllerCommand implements Runnable {
     /** With room for garbage, at some 700 viewers a site. */
     private static final long HEAP_BYTES_PER_SITE = 200_000;
 
-    /** The most that a burst makes the heap grow to, within its soft limit. Taking that memory only then would stall the disk and the shards. */
-    private static final long HEAP_BYTES_PER_VIEWER = 2_500;
-
-    private final SoftHeapLimit softLimit =
-            new SoftHeapLimit(Runtime.getRuntime().maxMemory());
 
     @Spec
     private CommandSpec spec;
@@ -90,6 +85,7 @@ public final class ControllerCommand implements Runnable {
     public void run() {
         HistorySettings kept = historyOptions.settings(data);
         HeapHeadroom headroom = HeapHeadroom.keep();
+        SoftHeapLimit softLimit = new SoftHeapLimit(Runtime.getRuntime().maxMemory(), headroom::suppliedBytes);
         WarmStart.beside(RealPlatform::loadLibraries);
         WarmStart.beside(softLimit::follow);
         WarmStart.beside(() -> WarmStart.loadModuleOf(ClusterSettings.class));
@@ -107,7 +103,7 @@ public final class ControllerCommand implements Runnable {
             ControllerNode node = new ControllerNode(main.adapt(platform), settings, history.chronicler());
             history.join(node);
             Runtime.getRuntime().addShutdownHook(new Thread(history::close));
-            Thread joining = new Thread(() -> serveApi(platform, node, history, credentials, headroom), "api-start");
+            Thread joining = new Thread(() -> serveApi(platform, node, history, credentials, headroom, softLimit), "api-start");
             joining.setDaemon(true);
             joining.start();
             platform.awaitFailure();
@@ -125,15 +121,14 @@ public final class ControllerCommand implements Runnable {
             ControllerNode node,
             ControllerHistory history,
             Credentials credentials,
-            HeapHeadroom headroom) {
+            HeapHeadroom headroom, SoftHeapLimit softLimit) {
         try {
             Address listed = node.membership().join().apiAddress();
             ApiServer.start(node, history, credentials, keys, bind == null ? listed : new Address(bind, listed.port()));
             ReadyFile.announce(spec, "API at " + listed);
             long sites = node.operator().settings().getConfig().getSitesCount();
-            headroom.expect(() -> Math.max(
-                    HEAP_BYTES_PER_SITE * sites,
-                    Math.min(HEAP_BYTES_PER_VIEWER * node.viewers(), softLimit.bytes() / 4 * 5)));
+            softLimit.makeRoomFor(node::viewers);
+            headroom.expect(() -> Math.max(HEAP_BYTES_PER_SITE * sites, softLimit.dueBytes()));
             WarmStart.begin(ControllerNode.class, ClusterSettings.class);
         } catch (RuntimeException e) {
             platform.fail("the API did not start", e);

@@ -1,39 +1,65 @@
 package tv.tiercast.cli.node;
 
-import com.sun.management.GarbageCollectionNotificationInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
+import java.util.function.LongSupplier;
 import javax.management.NotificationEmitter;
 import javax.management.NotificationListener;
-import javax.management.openmbean.CompositeData;
+import tv.tiercast.cli.HeapHeadroom;
 
 /**
- * Gives a controller's garbage as much room as keeps collections cheap, and no more, since ZGC fills all the room that it has.
- * The soft limit is what the heap held after the last collection, plus a room that grows whenever collections take over a tenth
- * of the time. It never shrinks, as the memory is kept anyway. An operator's own soft limit stands. See journal/blind-store.md.
+ * Gives a controller's garbage the room that its audience's worst burst needs, and no more, since ZGC fills all the room that it
+ * has. The audience comes long before its burst, so that memory is taken in calm. A room that grew with the garbage would be
+ * taken in the burst, and stall it. An operator's own soft limit stands. See journal/a-records-way.md.
  */
 final class SoftHeapLimit {
     private static final String OPTION = "SoftMaxHeapSize";
-    private static final long FIRST_ROOM_BYTES = 640 << 20;
+    private static final long LEAST_ROOM_BYTES = 640 << 20;
+    /** A viewer holds some 250. When a third of them change channel within ten seconds, the rest lasts for about four. */
+    private static final long BYTES_PER_VIEWER = 1_300;
+    /** Of memory at each asking, since a virtual machine's disk and network suffer while it takes much. */
+    private static final long STEP_BYTES = 16 << 20;
 
     private final long maxBytes;
-    private long roomBytes = FIRST_ROOM_BYTES;
-    private long lastAtMs;
-    private long lastSpentMs;
-    private volatile long bytes;
+    private final LongSupplier suppliedBytes;
+    private volatile LongSupplier viewers = () -> 0;
+    private volatile long heldBytes;
+    private volatile long ownBytes = Long.MAX_VALUE;
 
-    SoftHeapLimit(long maxBytes) {
+    /** @param suppliedBytes the memory that has been taken so far */
+    SoftHeapLimit(long maxBytes, LongSupplier suppliedBytes) {
         this.maxBytes = maxBytes;
-        this.bytes = Math.min(FIRST_ROOM_BYTES, maxBytes / 2);
+        this.suppliedBytes = suppliedBytes;
     }
 
-    /** Any thread may call it. */
+    void makeRoomFor(LongSupplier audience) {
+        viewers = audience;
+    }
+
+    /** The memory that should have been taken by now. Any thread may call it. */
+    long dueBytes() {
+        long wanted = wantedBytes();
+        return Math.min(wanted + HeapHeadroom.aheadOf(wanted), suppliedBytes.getAsLong() + STEP_BYTES);
+    }
+
+    /** Until the memory has come, the heap is collected more often. Half of what is free stays for a storm. */
     long bytes() {
-        return bytes;
+        long held = heldBytes;
+        long supplied = suppliedBytes.getAsLong();
+        long readyBytes = Math.min(wantedBytes(), supplied - HeapHeadroom.aheadOf(supplied));
+        return Math.min(Math.max(held + LEAST_ROOM_BYTES, readyBytes), (held + maxBytes) / 2);
+    }
+
+    void onCollected(long leftBytes) {
+        heldBytes = leftBytes;
+    }
+
+    private long wantedBytes() {
+        return Math.min(ownBytes, BYTES_PER_VIEWER * viewers.getAsLong());
     }
 
     /** Sets the JVM's limit from now on. */
@@ -41,45 +67,24 @@ final class SoftHeapLimit {
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         VMOption option = jvm.getVMOption(OPTION);
         if (option.getOrigin() != VMOption.Origin.DEFAULT && option.getOrigin() != VMOption.Origin.ERGONOMIC) {
-            bytes = Long.parseLong(option.getValue());
+            ownBytes = Long.parseLong(option.getValue());
             return;
         }
-        jvm.setVMOption(OPTION, Long.toString(bytes));
+        jvm.setVMOption(OPTION, Long.toString(bytes()));
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
             // Where ZGC has generations, only a major cycle shows what is held.
             if (collector instanceof NotificationEmitter emitter
                     && collector.getName().matches(".*(?<!Minor) Cycles")) {
                 NotificationListener listener = (notification, unused) -> {
-                    String cause = GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData())
-                            .getGcCause();
-                    onCollected(
-                            cause.startsWith("Allocation") || cause.equals("High Usage"),
-                            heldBytes(),
-                            collector.getCollectionTime(),
-                            ManagementFactory.getRuntimeMXBean().getUptime());
-                    jvm.setVMOption(OPTION, Long.toString(bytes));
+                    onCollected(leftBytes());
+                    jvm.setVMOption(OPTION, Long.toString(bytes()));
                 };
                 emitter.addNotificationListener(listener, null, null);
             }
         }
     }
 
-    /**
-     * @param forRoom lack of room has caused it, and not the timer or the start
-     * @param spentMs on all collections so far
-     */
-    void onCollected(boolean forRoom, long heldBytes, long spentMs, long atMs) {
-        long apartMs = atMs - lastAtMs;
-        if (forRoom && 10 * (spentMs - lastSpentMs) > apartMs) {
-            roomBytes = Math.min(maxBytes, roomBytes + roomBytes / 2);
-        }
-        lastAtMs = atMs;
-        lastSpentMs = spentMs;
-        // Half of what is free stays for a storm.
-        bytes = Math.min(heldBytes + roomBytes, (heldBytes + maxBytes) / 2);
-    }
-
-    private static long heldBytes() {
+    private static long leftBytes() {
         long bytes = 0;
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
             MemoryUsage collected = pool.getCollectionUsage();

@@ -7,38 +7,54 @@ import org.junit.jupiter.api.Test;
 class SoftHeapLimitTest {
     private static final long MB = 1 << 20;
 
-    private final SoftHeapLimit limit = new SoftHeapLimit(16_000 * MB);
-    private long spentMs;
-    private long atMs;
+    private long suppliedBytes = 600 * MB;
+    private final SoftHeapLimit limit = new SoftHeapLimit(16_000 * MB, () -> suppliedBytes);
 
     @Test
-    void cheapOrTimedCollectionsGetNoMoreRoom() {
-        collect(true, 100, 2_000);
-        collect(false, 2_000, 10_000);
+    void aSmallAudienceGetsTheLeastRoomAndNoMemoryAhead() {
+        limit.makeRoomFor(() -> 1_000);
+        limit.onCollected(50 * MB);
 
-        assertThat(limit.bytes()).isEqualTo((500 + 640) * MB);
+        assertThat(limit.bytes()).isEqualTo((50 + 640) * MB);
+        assertThat(limit.dueBytes()).isLessThan(100 * MB);
     }
 
     @Test
-    void dearOnesGetMoreForGood() {
-        collect(true, 1_000, 2_000);
-        collect(true, 100, 10_000);
+    void aLargeOneGetsItsRoomOnlyAsTheMemoryComes() {
+        limit.makeRoomFor(() -> 2_000_000);
+        limit.onCollected(500 * MB);
+        assertThat(limit.bytes()).isEqualTo((500 + 640) * MB);
+        assertThat(limit.dueBytes()).isEqualTo(616 * MB);
 
-        assertThat(limit.bytes()).isEqualTo((500 + 960) * MB);
+        supplyAll();
+
+        assertThat(limit.bytes()).isEqualTo(2_600_000_000L);
+    }
+
+    @Test
+    void aBurstTakesNoMoreMemory() {
+        limit.makeRoomFor(() -> 2_000_000);
+        limit.onCollected(500 * MB);
+        supplyAll();
+
+        limit.onCollected(1_200 * MB);
+
+        assertThat(limit.dueBytes()).isEqualTo(suppliedBytes);
+        assertThat(limit.bytes()).isLessThan(suppliedBytes);
     }
 
     @Test
     void halfOfWhatIsFreeStaysFree() {
-        for (int times = 0; times < 200; times++) {
-            collect(true, 1_000, 1_000);
-        }
+        limit.makeRoomFor(() -> 20_000_000);
+        limit.onCollected(500 * MB);
+        supplyAll();
 
         assertThat(limit.bytes()).isEqualTo(8_250 * MB);
     }
 
-    private void collect(boolean forRoom, long tookMs, long apartMs) {
-        spentMs += tookMs;
-        atMs += apartMs;
-        limit.onCollected(forRoom, 500 * MB, spentMs, atMs);
+    private void supplyAll() {
+        while (limit.dueBytes() > suppliedBytes) {
+            suppliedBytes = limit.dueBytes();
+        }
     }
 }
