@@ -36,7 +36,7 @@ Read these first. They shaped the product most.
 ## Where decisions are made
 
 - [catalog-as-differences](catalog-as-differences.md): The catalog and the settings are sent and stored as differences, so that no change holds up a cut.
-- [a-herd-of-handshakes](a-herd-of-handshakes.md): Beginning handshakes in turn was built, measured and dropped.
+- [a-herd-of-handshakes](a-herd-of-handshakes.md): Beginning handshakes in turn gained nothing, and why they are now begun at a fixed pace.
 - [site-as-sequencer](site-as-sequencer.md): Letting each site order its own records was built, measured and dropped.
 - [the-agent-plans](the-agent-plans.md): How the planner was fitted to the agent's clocks, standbys and lanes.
 - [controllers-keep-the-log](controllers-keep-the-log.md): Controllers store the sites' records, and answer the API without measurements.
@@ -108,6 +108,7 @@ Read these first. They shaped the product most.
 - [abandoned-calls](abandoned-calls.md): A call that nobody waits for is not carried out.
 - [older-releases](older-releases.md): What was deleted that served only older nodes, and how those are refused.
 - [patience-with-a-peer](patience-with-a-peer.md): Six rules turned load into changes of leader, and what replaced them.
+- [a-starved-voter](a-starved-voter.md): Five timers kept an election from ending when it needed a slow controller.
 - [a-cold-controller](a-cold-controller.md): A restarted controller leads nothing for 20 s, and why the goals for a failover are still missed.
 - [commit-rounds](commit-rounds.md): A leader's shards commit together as soon as the last commit ends, which halves a store for 1.8 cores.
 - [a-quick-restart](a-quick-restart.md): Where a start's time goes, the repeat that a new leader dropped, and a queue that passed for a slow path.
