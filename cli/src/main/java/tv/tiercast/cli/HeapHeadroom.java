@@ -63,8 +63,7 @@ public final class HeapHeadroom {
     @SuppressWarnings("NonAtomicVolatileUpdate") // one thread supplies
     long supply(FileChannel heap, long heapBytes) throws IOException {
         long limit = heap.size();
-        long wanted = Math.max(
-                Math.min(expectedBytes.getAsLong(), limit / 2), heapBytes + aheadOf(heapBytes));
+        long wanted = Math.max(Math.min(expectedBytes.getAsLong(), limit / 2), heapBytes + aheadOf(heapBytes));
         suppliedBytes = Math.max(suppliedBytes, heapBytes);
         while (suppliedBytes < Math.min(limit, wanted)) {
             int bytes = (int) Math.min(MAP_BYTES, Math.min(limit, wanted) - suppliedBytes);

@@ -47,6 +47,11 @@ public interface Replica {
         return false;
     }
 
+    /** For a leader: how long the quickest majority's disks took for their last syncs. */
+    default long quorumSyncMs() {
+        return 0;
+    }
+
     /** Viewers are waiting for the leader. For the next moments it is replaced after a shorter silence than usual. */
     default void watchLeaderClosely() {}
 }

@@ -41,7 +41,6 @@ public final class ControllerCommand implements Runnable {
     /** With room for garbage, at some 700 viewers a site. */
     private static final long HEAP_BYTES_PER_SITE = 200_000;
 
-
     @Spec
     private CommandSpec spec;
 
@@ -103,7 +102,8 @@ public final class ControllerCommand implements Runnable {
             ControllerNode node = new ControllerNode(main.adapt(platform), settings, history.chronicler());
             history.join(node);
             Runtime.getRuntime().addShutdownHook(new Thread(history::close));
-            Thread joining = new Thread(() -> serveApi(platform, node, history, credentials, headroom, softLimit), "api-start");
+            Thread joining =
+                    new Thread(() -> serveApi(platform, node, history, credentials, headroom, softLimit), "api-start");
             joining.setDaemon(true);
             joining.start();
             platform.awaitFailure();
@@ -121,7 +121,8 @@ public final class ControllerCommand implements Runnable {
             ControllerNode node,
             ControllerHistory history,
             Credentials credentials,
-            HeapHeadroom headroom, SoftHeapLimit softLimit) {
+            HeapHeadroom headroom,
+            SoftHeapLimit softLimit) {
         try {
             Address listed = node.membership().join().apiAddress();
             ApiServer.start(node, history, credentials, keys, bind == null ? listed : new Address(bind, listed.port()));

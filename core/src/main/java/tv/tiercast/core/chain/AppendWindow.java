@@ -18,6 +18,13 @@ final class AppendWindow {
     /** A wait that is this much over twice the shortest is spent in a queue, which only fewer appends can shorten. */
     private static final long QUEUED_MS = 40;
 
+    /** A wait that is no more than this over the shortest shows no queue. */
+    private static final long SLACK_MS = 10;
+    /** A gap costs a request half its length, and a queue all of it. So the gap is this many times the queue. */
+    private static final int GAP_PER_QUEUE = 3;
+
+    private static final long LONGEST_EASING_MS = 120;
+
     /** A wait that is usual gets no repeat, up to this. */
     private static final long LONGEST_USUAL_MS = 3_000;
 
@@ -40,6 +47,7 @@ final class AppendWindow {
 
     private long lastWaitMs;
     private long shortestWaitMs;
+    private long sentMs;
     private int repeats;
 
     AppendWindow(long seed) {
@@ -49,6 +57,7 @@ final class AppendWindow {
     /** An append has brought new steps, up to this version. */
     void onSent(long version, long nowMs) {
         unanswered.add(new Sending(version, nowMs));
+        sentMs = nowMs;
     }
 
     /** Returns how many there have been in a row. */
@@ -101,6 +110,17 @@ final class AppendWindow {
             gapMs = Math.max(gapMs, Math.max(spanMs - diskMs, waitMs) / FREE_APPENDS);
         }
         return gapMs < LEAST_GAP_MS ? 0 : lastMs + gapMs;
+    }
+
+    /**
+     * The site time before which a record that has room for more should gather, even if all are answered. Thousands of sites
+     * that each have one append under way still overload their controllers. So all ease off as soon as a queue begins, which
+     * keeps it short. See journal/a-records-way.md.
+     */
+    long easesUntilMs(long diskMs) {
+        long queuedMs = Math.min((long) usualMs, lastWaitMs) - diskMs - shortestWaitMs - SLACK_MS;
+        long gapMs = Math.min(LONGEST_EASING_MS, GAP_PER_QUEUE * queuedMs);
+        return gapMs < LEAST_GAP_MS ? 0 : sentMs + gapMs;
     }
 
     /** How long to wait for a receipt before the next repeat. */

@@ -94,8 +94,12 @@ final class Appender {
     }
 
     /** See {@link AppendWindow#gathersUntilMs}. Work may join an append that goes anyway, or a restless budget would starve it. */
-    long gathersUntilMs() {
-        return lastVersion > sentVersion ? 0 : window.gathersUntilMs(world.diskMs());
+    long gathersUntilMs(boolean full) {
+        if (lastVersion > sentVersion) {
+            return 0;
+        }
+        long diskMs = world.diskMs();
+        return Math.max(window.gathersUntilMs(diskMs), full ? 0 : window.easesUntilMs(diskMs));
     }
 
     /** Takes the step of the {@link #nextVersion}, which voids all that follow its parent. */

@@ -124,14 +124,14 @@ final class ChainWriter implements Tenure {
             return installer.takesDeadlinesAtMs();
         }
         if (requests >= FULL_BATCH) {
-            return interrupted ? 0 : appender.gathersUntilMs();
+            return interrupted ? 0 : appender.gathersUntilMs(true);
         }
         long dueMs = requests > 0
                 ? 0
                 : Math.max(restsUntilMs, planner.dueAtMs(chain.end(), settings().catalog(), world.measurements()));
         // Requests that a void has undone have gathered already.
         boolean replans = requests > 0 && plannedSeq > chain.end().throughSeq();
-        return interrupted || replans ? dueMs : Math.max(dueMs, appender.gathersUntilMs());
+        return interrupted || replans ? dueMs : Math.max(dueMs, appender.gathersUntilMs(false));
     }
 
     /** Null if none is due. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.chain.SiteWorld.Carriage;
 import tv.tiercast.protocol.chain.SiteAppend;
@@ -33,12 +34,14 @@ class AppenderTest {
     private final List<Sent> sent = new ArrayList<>();
     private final ArrayDeque<SiteAppend> unanswered = new ArrayDeque<>();
     private long nowMs = 1;
+    private long diskMs;
+    private boolean full;
 
     private final SiteWorld world =
             Reflection.newProxy(SiteWorld.class, (proxy, method, arguments) -> switch (method.getName()) {
                 case "send" -> take((SiteAppend) arguments[0], (Carriage) arguments[1]);
                 case "nowMs" -> nowMs;
-                case "diskMs" -> 0L;
+                case "diskMs" -> diskMs;
                 default -> PATIENCE_MS;
             });
 
@@ -74,6 +77,27 @@ class AppenderTest {
         playRequestEachMs(15_000, 1_500);
 
         assertThat(sent.size()).isBetween(18, 22);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "18, 0, false, 150, 1000",
+        "40, 0, false, 16, 18",
+        "400, 0, false, 4, 6",
+        "40, 30, false, 60, 1000",
+        "40, 0, true, 60, 1000"
+    })
+    void appendsEaseOffAsSoonAsAQueueBeginsUnlessTheyAreFullOrTheDisksAreSlow(
+            long waitMs, long disksMs, boolean fullOnes, int least, int most) {
+        playRequestEachMs(1_000, 10);
+        diskMs = disksMs;
+        full = fullOnes;
+        playRequestEachMs(10_000, waitMs);
+        sent.clear();
+
+        playRequestEachMs(1_000, waitMs);
+
+        assertThat(sent.size()).isBetween(least, most);
     }
 
     @Test
@@ -147,11 +171,11 @@ class AppenderTest {
     @Test
     void gatheredWorkJoinsAnAppendThatGoesAnyway() {
         playRequestEachMs(1_000, 60_000);
-        assertThat(appender.gathersUntilMs()).isGreaterThan(nowMs);
+        assertThat(appender.gathersUntilMs(full)).isGreaterThan(nowMs);
 
         add(10);
 
-        assertThat(appender.gathersUntilMs()).isZero();
+        assertThat(appender.gathersUntilMs(full)).isZero();
     }
 
     @Test
@@ -183,7 +207,7 @@ class AppenderTest {
             while (!unanswered.isEmpty() && unanswered.getFirst().getSentMs() + roundTripMs <= nowMs) {
                 answerOldest();
             }
-            if (nowMs >= appender.gathersUntilMs()) {
+            if (nowMs >= appender.gathersUntilMs(full)) {
                 add(10);
             }
             appender.flush();

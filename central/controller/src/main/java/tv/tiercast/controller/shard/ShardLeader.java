@@ -24,6 +24,9 @@ final class ShardLeader {
     /** The same once the log has stalled for this long. */
     static final long STALLED_MS = 2_500;
 
+    /** It waits for the one under way and its own, and they vary. */
+    private static final int SYNCS_IN_A_COMMIT = 3;
+
     private record Proposal(ShardEntry entry, List<Runnable> thenRun, int bytes, long atMs, long atNanos) {}
 
     private final Replica replica;
@@ -33,6 +36,7 @@ final class ShardLeader {
     private final long term;
     private final ArrayDeque<Proposal> open = new ArrayDeque<>();
     private final CommitTimes commitTimes = new CommitTimes();
+    private final RecentLongest syncTimes = new RecentLongest();
     private final WriteTurns turns = new WriteTurns();
     private long openBytes;
     private List<Runnable> awaitingProof = new ArrayList<>();
@@ -79,6 +83,12 @@ final class ShardLeader {
     /** How long an entry proposed now may take to commit. */
     long commitMs() {
         return commitTimes.expectedMs(oldestOpenMs(), post.nowMs());
+    }
+
+    /** Whether commits have lately taken longer than the disks explain. Call it at each tick. */
+    boolean outlastsDisks() {
+        syncTimes.add(Math.min(STALLED_MS, replica.quorumSyncMs()), post.nowMs());
+        return commitMs() > SYNCS_IN_A_COMMIT * syncTimes.longestMs(post.nowMs());
     }
 
     /** Runs the task once an entry proposed from now on has been applied, which proves that this replica led. */

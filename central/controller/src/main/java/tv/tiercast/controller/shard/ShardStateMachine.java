@@ -317,11 +317,12 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         if (leadership != null) {
             leadership.readClock();
         }
+        boolean late = turnTimes.longestMs(post.nowMs()) >= BUSY_TURN_MS;
         presence = presence.toBuilder()
                 .setCommitMs(leadership == null ? 0 : leadership.commitMs())
-                .setBusy(turnTimes.longestMs(post.nowMs()) >= BUSY_TURN_MS)
+                .setBusy(late || (leadership != null && leadership.outlastsDisks()))
                 .build();
-        sites.setBusy(presence.getBusy());
+        sites.setBusy(late);
         long tickMs = post.nowMs();
         tickedMs = tickMs;
         earlyWrites.forgetOld(tickMs);

@@ -23,6 +23,7 @@ final class FollowerProgress {
     private long healthySinceMs = NEVER;
     private long durableIndex;
     private long writeMs;
+    private long lastSyncMs;
     private long loadingAtMs = -NEVER / 2;
     private long slowAtMs = -NEVER / 2;
     private boolean served;
@@ -58,6 +59,11 @@ final class FollowerProgress {
     /** The part of that which the network does not explain. */
     long syncMs() {
         return writeMs - shard.host.measurements().roundTripUs(shard.self(), id).orElse(0) / 1_000;
+    }
+
+    /** As it last said. The disk of one that is out of touch helps no commit. */
+    long lastSyncMs() {
+        return isInTouch() ? lastSyncMs : NEVER;
     }
 
     /** Whether it has caught up since it started, as it last said. */
@@ -140,6 +146,7 @@ final class FollowerProgress {
     void onBeatAck(BeatAck ack, long expectedCommit) {
         heardMs = shard.nowMs();
         long latestMs = shard.loop.nowMs() - ack.getBeatSentMs() + ack.getSyncUs() / 1_000;
+        lastSyncMs = ack.getSyncUs() / 1_000;
         writeMs = Math.max(latestMs, writeMs * 3 / 4);
         slowAtMs = writeMs >= TOO_SLOW_MS ? heardMs : slowAtMs;
         loadingAtMs = ack.getLoading() ? heardMs : loadingAtMs;

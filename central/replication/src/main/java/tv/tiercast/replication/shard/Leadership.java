@@ -56,6 +56,15 @@ final class Leadership {
                 && isMajority(FollowerProgress::isSurelyInTouch);
     }
 
+    long quorumSyncMs(long ownMs) {
+        long[] each = voters.stream()
+                .map(followers::get)
+                .mapToLong(follower -> follower == null ? ownMs : follower.lastSyncMs())
+                .sorted()
+                .toArray();
+        return each[each.length / 2];
+    }
+
     long heldByAll() {
         long held = shard.raft.commitIndex();
         for (FollowerProgress follower : followers.values()) {

@@ -152,6 +152,11 @@ public final class ShardReplica implements Replica {
     }
 
     @Override
+    public long quorumSyncMs() {
+        return leadership == null ? 0 : leadership.quorumSyncMs(log.lastSyncNanos() / 1_000_000);
+    }
+
+    @Override
     public void watchLeaderClosely() {
         shard.host.watchPeersClosely();
     }
