@@ -111,6 +111,7 @@ Read these first. They shaped the product most.
 - [a-starved-voter](a-starved-voter.md): Five timers kept an election from ending when it needed a slow controller.
 - [a-cold-controller](a-cold-controller.md): A restarted controller leads nothing for 20 s, and why the goals for a failover are still missed.
 - [commit-rounds](commit-rounds.md): A leader's shards commit together as soon as the last commit ends, which halves a store for 1.8 cores.
+- [a-records-way](a-records-way.md): Sites ease off as a queue begins, shards keep to one thread, and memory comes with the audience. Priority and other collectors gained nothing.
 - [a-quick-restart](a-quick-restart.md): Where a start's time goes, the repeat that a new leader dropped, and a queue that passed for a slow path.
 - [a-quicker-restart](a-quicker-restart.md): Calm shards save their snapshots sooner, and where the rest of a restart goes.
 - [storing-while-starved](storing-while-starved.md): A controller that is short of CPU puts storing ahead of all else.

@@ -66,6 +66,11 @@ final class FollowerProgress {
         return isInTouch() ? lastSyncMs : NEVER;
     }
 
+    String describe() {
+        return "controller " + id + " has entry " + durableIndex + ", was heard " + silentMs() + " ms ago, last synced in "
+                + lastSyncMs + " ms, and has " + shard.host.queuedBytes(id, shard.number) + " bytes waiting for it";
+    }
+
     /** Whether it has caught up since it started, as it last said. */
     boolean isServed() {
         return served && isInTouch();

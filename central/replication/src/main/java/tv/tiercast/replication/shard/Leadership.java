@@ -5,12 +5,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.replication.ShardMachine;
 import tv.tiercast.replication.wire.Beat;
 import tv.tiercast.replication.wire.PeerMessage;
 
 /** A replica's duties for one term in which it leads. */
 final class Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+    private static final long EXPLAINED_AFTER_MS = 1_000;
     private static final long BEAT_MS = 100;
     private static final long STALLED_MS = 2_000;
 
@@ -96,12 +101,16 @@ final class Leadership {
         // Without its disk a leader can neither count four voters nor end a pledge, yet its beats keep the others
         // waiting.
         if (shard.disk.isHung() || !isMajority(FollowerProgress::mayStillAnswer)) {
+            explain(shard.disk.isHung() ? "is given up for its disk" : "is given up for lack of answers");
             shard.raft.dropLeader();
             return;
         }
         long commit = shard.raft.commitIndex();
         if (commit > beatCommit || commit == shard.raft.last().getIndex()) {
             progressMs = shard.nowMs();
+        }
+        if (shard.nowMs() - progressMs == EXPLAINED_AFTER_MS) {
+            explain("has committed nothing for a second");
         }
         followers.values().forEach(follower -> follower.tick(machine));
         if (shard.nowMs() - beatMs >= BEAT_MS) {
@@ -138,6 +147,16 @@ final class Leadership {
 
     void end() {
         followers.values().forEach(FollowerProgress::stopSnapshot);
+    }
+
+    private void explain(String trouble) {
+        LOG.info(
+                "Shard {} {}, at entry {} of {}: {}",
+                shard.number,
+                trouble,
+                shard.raft.commitIndex(),
+                shard.raft.last().getIndex(),
+                followers.values().stream().map(FollowerProgress::describe).collect(Collectors.joining("; ")));
     }
 
     private void beat() {

@@ -2,6 +2,8 @@ package tv.tiercast.replication.shard;
 
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.raft.RaftCore;
@@ -17,6 +19,8 @@ final class ReplicaContext {
 
     private static final long STALL_MS = 200;
     private static final long AFTER_STALL_MS = 2_000;
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaContext.class);
+    private static final long STANDSTILL_MS = 1_000;
     private static final long COLD_MS = 20_000;
     private static final long FRESH_MS = 10_000;
     private static final long LONGEST_LISTEN_MS = 250;
@@ -61,6 +65,9 @@ final class ReplicaContext {
 
     void tick() {
         long clockMs = loop.nowMs();
+        if (clockMs - tickedAtMs >= STANDSTILL_MS) {
+            LOG.info("The thread of shard {} has stood still for {} ms", number, clockMs - tickedAtMs);
+        }
         listenedMs += Math.min(LONGEST_LISTEN_MS, clockMs - tickedAtMs);
         stalledAtMs = clockMs - tickedAtMs > STALL_MS ? nowMs : stalledAtMs;
         tickedAtMs = clockMs;
