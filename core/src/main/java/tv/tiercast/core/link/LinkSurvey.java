@@ -5,6 +5,9 @@ package tv.tiercast.core.link;
  * survey, call {@link #begin}, then {@link #survey} for every admitted viewer, then {@link #oldestMeasurementMs}.
  */
 public final class LinkSurvey {
+    /** A hold-down that ends this close to a move's delivery is still a fair ground for it. */
+    private static final long UNSEEN_MS = 900;
+
     private final UpstreamLoss upstream;
 
     private long nowMs = Long.MIN_VALUE / 2;
@@ -57,6 +60,17 @@ public final class LinkSurvey {
         oldestMs = Math.min(oldestMs, viewer.oldestMs(fresh, nowMs));
         viewer.attribute(upstream, channel, presentKbps, fresh);
         return viewer.timeSilence(viewer.state(ladderKbps, presentKbps, fresh, nowMs - aheadMs), fresh, countedMs);
+    }
+
+    /** At any time, for the viewer of a plan whose reports must be fresh in {@code aheadMs}. */
+    public SecondLook lookAgain(LinkFilter viewer, int channel, int presentKbps, long nowMs, long aheadMs) {
+        int fresh = viewer.count(nowMs + aheadMs);
+        upstream.review(nowMs);
+        viewer.attribute(upstream, channel, presentKbps, fresh);
+        return new SecondLook(
+                viewer.stateForRide(fresh, nowMs),
+                viewer.oldestMs(fresh, nowMs),
+                viewer.mayShowKbps(nowMs, nowMs + Math.max(0, aheadMs - UNSEEN_MS)));
     }
 
     /** No measurement behind any state since {@link #begin} is older; the time given to it if there is none. */
