@@ -67,8 +67,9 @@ final class FollowerProgress {
     }
 
     String describe() {
-        return "controller " + id + " has entry " + durableIndex + ", was heard " + silentMs() + " ms ago, last synced in "
-                + lastSyncMs + " ms, and has " + shard.host.queuedBytes(id, shard.number) + " bytes waiting for it";
+        return "controller " + id + " has entry " + durableIndex + ", was heard " + silentMs()
+                + " ms ago, last synced in " + lastSyncMs + " ms, and has " + shard.host.queuedBytes(id, shard.number)
+                + " bytes waiting for it";
     }
 
     /** Whether it has caught up since it started, as it last said. */
