@@ -35,10 +35,9 @@ The larger run's first seconds were slow too, and the sites' own process may hav
 
 ## At full size
 
-A run of `restarts` at two million viewers, on a build with the paced handshakes but none of the other changes, showed the same loop: the one leader passed 60,000 to 70,000 packets a second each way for up to 5 s after a pause, against 45,000 otherwise. Its logs showed three more things.
+A run of `restarts` at two million viewers, on a build with the paced handshakes but none of the other changes, showed the same loop: the one leader passed 60,000 to 70,000 packets a second each way for up to 5 s after a pause, against 45,000 otherwise. Its logs showed two more things.
 
 | Seen | Now |
 |---|---|
 | Each pause was noticed after 90 to 120 ms. But three of the four elections then took 230 to 800 ms, against 40 in the one whose cold voter had not yet opened its site port. That voter's cores were full of handshakes, compilers and warm-ups, and its shards waited three times as long as they ran. | The shards' and the log's threads have three times an ordinary thread's share, where the system allows it. |
-| After five of the eight pauses and isolations, some shards were elected a second time as the absent controller returned. It read the reports of a vacancy that had waited for it, had the longest log, and stood. | No report is sent to a replica that is down. |
-| By reading: an append that is too large for a datagram was repeated whole on its link up to three times in the first quarter of a second, before the controller had read it. Every site's cut is such an append. | It is not repeated until the controller says that it has read it. |
+| After five of the eight pauses and isolations, some shards were elected a second time as the absent controller returned. It read the reports of a vacancy that had waited for it, had the longest log, and stood. | No report is sent to a leader that is down. |

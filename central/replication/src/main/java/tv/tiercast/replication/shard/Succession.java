@@ -174,8 +174,8 @@ final class Succession {
             TreeSet<Integer> others = new TreeSet<>(shard.placement().replicas());
             others.addAll(shard.otherMembers());
             others.remove(shard.self());
-            // One that is down would read it on its return, and stand against the leader that was elected meanwhile.
-            others.removeIf(id -> !shard.host.isUp(id));
+            // The lost leader would read it on its return, and stand with the longest log against its successor.
+            others.removeIf(id -> id == lastLeader && !shard.host.isUp(id));
             others.forEach(id -> shard.send(id, PeerMessage.newBuilder().setVacancy(vacancy)));
         }
     }
