@@ -28,6 +28,12 @@ class ChainFuzzTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"580", "1707"})
+    void anOpeningDeliversAStoredChangeOfChannelThatALostFallbackHadShadowed(long seed) {
+        assertThat(new FuzzedChain(ChainMix.LONE, seed).play()).containsKey(Case.OPENING_FROM_TABLE);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "REFUSES_WHAT_WAS_PLANNED, a refused request took effect",
         "TELLS_WHAT_IS_PLANNED, told before it was delivered",

@@ -347,11 +347,21 @@ final class ChainJudge {
                 && opened.budgetKbps() >= ModelShard.UPLINK_KBPS
                 && opened.reason(slot) != Reason.BUDGET
                 && opened.reason(slot) != Reason.CONSOLIDATION) {
+            // A fallback may bear the number of a stored change of channel that was never delivered, and still is due.
+            boolean changes = logged.channel(was) != viewer.channel && hasHeardAFallback(viewer);
             require(
-                    opened.channel(slot) == viewer.channel && opened.kbps(slot) >= viewer.kbps,
+                    changes
+                            ? opened.channel(slot) == logged.channel(was)
+                            : opened.channel(slot) == viewer.channel && opened.kbps(slot) >= viewer.kbps,
                     "an opening took back what was heard",
                     viewer);
         }
+    }
+
+    private boolean hasHeardAFallback(ModelViewer viewer) {
+        return fallbacks.stream()
+                .map(fallback -> fallback.places.get(viewer.id))
+                .anyMatch(place -> place != null && place.number == viewer.number && place.channel == viewer.channel);
     }
 
     private void judgeRaises(ModelAgent from, Install install, Ledger before, long acceptedMs) {
