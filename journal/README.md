@@ -259,6 +259,7 @@ Read these first. They shaped the product most.
 - [the-agents-tests-on-the-chain](the-agents-tests-on-the-chain.md): The agent's tests ran on both ways of planning until one was deleted.
 - [judging-the-checks](judging-the-checks.md): A second reader's verdict on each check that could not fail, or had been changed.
 - [tests-on-the-new-record-path](tests-on-the-new-record-path.md): Fault tests that had been loosened were put back or replaced, and forwarders of 0.5.0 are refused.
+- [tests-that-failed-by-chance](tests-that-failed-by-chance.md): Which tests on real processes failed now and then, why, and which fail only for lack of cores.
 - [the-labs-cost](the-labs-cost.md): What the lab's viewers cost, and when a run is no measurement.
 - [the-labs-table](the-labs-table.md): How a run measures its own limit, phases and machines.
 - [a-link-for-each-site](a-link-for-each-site.md): How the lab gives the controllers a real fleet's 6,000 links without a thread for each.

@@ -31,6 +31,7 @@ class Monitor:
         self._tls.check_hostname = False  # a forwarder's certificate names its role, not its host
         self._tls.load_cert_chain(keys / "cert.pem", keys / "key.pem")
         self._links = 0
+        self.seen_until = 0.0  # when the forwarder sent the last frame that has been recorded
         self._version, self._highest = {}, dict.fromkeys(sites, 0)
 
     def up_to_date(self):
@@ -86,6 +87,7 @@ class Monitor:
                         self._recorder.add("clock", link=name, offset=least_lag)
                     for event in batch.all(1):
                         self._note(name, Message(event))
+                    self.seen_until = max(self.seen_until, batch[2] / 1e6 + least_lag)
                 greeted = True
 
     def _new_readings(self, link, told):

@@ -180,6 +180,10 @@ class _Run:
             wait_until("the last ledger", lambda: desk.read_ledger(final=True))
         for _ in range(150):  # 3 s of our own running time, for the last assignments to be heard
             time.sleep(0.02)
+        # Sites go on raising viewers, and one that heard of a delivery which no monitor saw would look like a broken promise.
+        self.audience.close()
+        left = now()
+        wait_until("the last deliveries", lambda: all(each.seen_until > left for each in self.monitors.values()))
 
     def close(self):
         self.calm.set()

@@ -1,0 +1,34 @@
+# Tests that failed by chance
+
+About four of ten full CI runs failed, each in another test on real processes. No test was rerun until it passed, and no limit or assertion was changed.
+
+## Method
+
+Each job on real processes or real sockets ran at least once with two jobs to a core, which is twice CI's crowding, and every failure was traced. Each failure's cause was then brought about on purpose, on the old and the new code.
+Eight cores allow about one such pass in 45 minutes, so a fault that shows in one run of twenty has probably been missed. We also read the tests for fixed waits and exact counts. That found nothing that the runs confirmed. The fuzzers and properties have fixed seeds, and only the independent check draws a new one.
+
+## Mended
+
+| Failure | Seen | Cause | Brought about by |
+|---|---|---|---|
+| `VideoIT`: no admission was judged | Twice in CI | [The first joins raced the lab's watch](bugs/video-run-fails-after-its-summary.md) | Dropping the watch's first SYN. The old lab judged 0 joins, and the new one 12. |
+| `VideoIT`: a restart cost 3.6 s of picture | Once, on a machine with three times too much work | [Frames were dated by the clock, though the head-end was seconds behind](bugs/late-head-end-damages-pictures.md) | Pausing the head-end for 40 ms in every 70 |
+| The independent check: viewers were told of a delivery before it was saved | Once, on three cores | The run stopped its monitors and then its viewers. Sites still raise viewers then, so one heard of a delivery that no monitor had seen. The viewers now stop first, and the monitors read up to that moment. | Not yet |
+
+The last looked like a lost disk's fault, since the run had one. The record showed that the delivery was missing altogether, and that its time was the run's last tenth of a second.
+
+## Failed only for lack of cores
+
+These limits count real time, and were missed with one and a half or two jobs to a core. They are unchanged, so a host that is that slow will fail them.
+
+| Job | What happened | With cores of its own |
+|---|---|---|
+| `RunIT`, every kind of fault | Three restarted controllers took 15 s to listen and 5 s more to serve. An ended cut so stood for over 5 s after the fault's end. | Not seen |
+| `outside-check/upgrade-from-0.6.0` | A restarted agent first answered some requests 3.7 s after it was ready, against 2. Its lane was not waiting for a core, so nothing was excused. What it did wait for is not traced. | 0.8 s at worst, in one run |
+| `hosts/fleet` | It reached the runner's limit of 720 s, twice, in its last steps. | About 400 s |
+| `OutsideCheckIT` | It is spoiled, which CI counts as a failure, once a site lacks a core for half the run. | 22% and 40% on eight cores. CI gives it 14. |
+
+`EnrolmentIT`'s refusals as cut off did not come back, and remain untraced. The short independent check had at least twice the cases that it needs, except where their number is fixed by its plan.
+The script of starved controllers, which must show its bug, had 13 and 31 findings.
+
+**`nice` does not protect a CI run** from work in other sessions of the same machine, since Linux shares cores out by session first.
