@@ -35,4 +35,11 @@ We also thought of surveying viewers during their requests. They would then be r
 **Tests.** Six cases of `OwedRidesTest` were seen to fail with their part of the mend taken out. The simulation's new mix `starved` had refusals in 6 of 30 seeds of an early form, and then none.
 It has never made the checker report such a lowering, in about 200 seeds of the old code. The checker judges a ride only for a viewer that is below its minimum score, and whose request was settled 2 s before.
 
+## The same for a claim
+
+The next run at 2 million had no such lowering. It had 8 findings of another kind, for two viewers on a machine that lost half its time. Each had been lowered for its link, and its hold-down ended while stores took seconds.
+A held-down viewer is at its goal, so it had no claim to keep, and surveys that are dated so far ahead never showed its goal again. Lower priorities took its room for 10 s. That is our reading of the history, which does not show the surveys.
+
+A survey now says if the reports that it must leave out show room for more, and the planner then gives that viewer the claim of a silent one. `SlowLogClaimsTest` failed until both halves were in place. Screens on shared lines and paced viewers get no such claim.
+
 **Left.** While stores take over about 3 s, raises come too late for the hold plus 2 s, whatever the site does. At 5 million viewers, each of the 2,190 findings that were kept was such a wait, at a site whose shard or agent stood still.

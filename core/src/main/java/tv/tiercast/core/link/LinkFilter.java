@@ -440,6 +440,15 @@ public final class LinkFilter extends LossWindow {
         return kbps(0) == 0 || showsLoss(count) || isCautious(thenMs) ? 0 : Integer.MAX_VALUE;
     }
 
+    /** Whether the reports that are fresh now would raise it above its tier. */
+    boolean outgrows(int[] ladderKbps, long nowMs) {
+        int count = count(nowMs);
+        return count > 1
+                && has(0, CAPACITY)
+                && snap(ladderKbps, rideKbps(count, count > 2 ? HEADROOM * MAX_SWING : THIN_HEADROOM, nowMs))
+                        > Math.max(ladderKbps[0], tierKbps());
+    }
+
     private int rideKbps(int count, double headroom, long nowMs) {
         return (int) Math.min(leastKbps(count, 0) / headroom, Math.max(allowedKbps(count, nowMs), get(YIELDED_KBPS)));
     }

@@ -56,6 +56,9 @@ public final class LinkState {
     /** In place of a loss level; see {@link #sharingGroup}. */
     private static final int SHARES_GROUP = 31 << LOSS_SHIFT;
 
+    /** Likewise; see {@link #wantingMore}. */
+    private static final int WANTS_MORE = 30 << LOSS_SHIFT;
+
     private static final int MAX_CEILING_KBPS = (1 << 20) - 1;
 
     /** Loss is rounded to the nearest of these, on a logarithmic scale. */
@@ -103,6 +106,15 @@ public final class LinkState {
         return (state & SHARES_GROUP) == SHARES_GROUP;
     }
 
+    /** The same state, which shows no goal, of a viewer whose reports show room for more but would not outlast a slow log. */
+    public static int wantingMore(int state) {
+        return (hasLapsed(state) ? NONE : state & ~SHARES_GROUP) | WANTS_MORE;
+    }
+
+    public static boolean wantsMore(int state) {
+        return (state & SHARES_GROUP) == WANTS_MORE;
+    }
+
     public static boolean isCrowded(int state) {
         return (state & CROWDED) != 0;
     }
@@ -142,7 +154,7 @@ public final class LinkState {
 
     /** An index for tables of scores. Level 0 is no loss. */
     public static int lossLevel(int state) {
-        return sharesGroup(state) ? 0 : Math.min(state >>> LOSS_SHIFT & 31, LOSS_LEVELS - 1);
+        return sharesGroup(state) || wantsMore(state) ? 0 : Math.min(state >>> LOSS_SHIFT & 31, LOSS_LEVELS - 1);
     }
 
     /** Loss events per million packets. Bursts are already divided out, so score it with a burst length of 1. */

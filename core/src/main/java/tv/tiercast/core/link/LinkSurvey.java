@@ -62,6 +62,13 @@ public final class LinkSurvey {
         return viewer.timeSilence(viewer.state(ladderKbps, presentKbps, fresh, nowMs - aheadMs), fresh, countedMs);
     }
 
+    /** Adds to a viewer's state what the survey has left out by being dated ahead: whether room should be kept for it. */
+    public int withWish(int state, LinkFilter viewer, int[] ladderKbps) {
+        return aheadMs > 0 && !LinkState.showsGoal(state) && viewer.outgrows(ladderKbps, nowMs - aheadMs)
+                ? LinkState.wantingMore(state)
+                : state;
+    }
+
     /** At any time, for the viewer of a plan whose reports must be fresh in {@code aheadMs}. */
     public SecondLook lookAgain(LinkFilter viewer, int channel, int presentKbps, long nowMs, long aheadMs) {
         int fresh = viewer.count(nowMs + aheadMs);

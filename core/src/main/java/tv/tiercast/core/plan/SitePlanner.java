@@ -10,6 +10,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.Reserves;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.draft.BarredRises;
 import tv.tiercast.core.plan.draft.CohortRoster;
 import tv.tiercast.core.plan.draft.Decision;
@@ -162,6 +163,7 @@ public final class SitePlanner {
             }
             holds.save(draft, record);
             roster.noteRecord(ledger, record);
+            noteClaimsOfTheUnmeasured(ledger, record, measurements);
             measurements.onPlanned(ledger, record);
             measurements.onSettled(ledger, record, done.requests());
         }
@@ -368,6 +370,15 @@ public final class SitePlanner {
             survey.noteChange(draft.ledger, changed.getLong(i));
         }
         holds.followLinks(draft, changed);
+    }
+
+    /** Their channels were surveyed before the record marked them. */
+    private void noteClaimsOfTheUnmeasured(Ledger ledger, SiteRecord.Builder record, Measurements measurements) {
+        for (int i = 0; survey != null && i < record.getNewClaimsCount(); i++) {
+            if (LinkState.wantsMore(measurements.link(record.getNewClaims(i)))) {
+                survey.noteChange(ledger, record.getNewClaims(i));
+            }
+        }
     }
 
     private static Basis basisOf(Ledger ledger, Lineup lineup) {

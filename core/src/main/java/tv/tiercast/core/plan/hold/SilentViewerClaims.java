@@ -20,6 +20,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
  * A viewer that was below its goal for budget when last measured keeps its claim if it falls silent, until its agent says
  * that it has {@link LinkState#LAPSED lapsed}. The ledger's {@code rationed} mark says who was, so that a successor knows it
  * too, and this class keeps that mark true. It does so for the lowest priority as well, whose mark gives no claim, since the history goes by it.
+ * A viewer also gets the mark if only a slow log keeps its reports from the planner, and they show room for more.
  */
 public final class SilentViewerClaims {
     /** It has nobody to keep room from. */
@@ -101,7 +102,9 @@ public final class SilentViewerClaims {
         boolean marked = draft.ledger.isRationed(slot);
         boolean rationed = LinkState.showsGoal(draft.linkAt(slot))
                 ? scarce && isBelowGoal(draft, draft.standInAt(slot))
-                : marked && (draft.lineup.rankAt(draft.ledger, slot) == LOWEST_RANK || !draft.hasLapsedAt(slot));
+                : marked
+                        ? draft.lineup.rankAt(draft.ledger, slot) == LOWEST_RANK || !draft.hasLapsedAt(slot)
+                        : scarce && LinkState.wantsMore(draft.linkAt(slot)) && isShort(draft, draft.standInAt(slot));
         if (rationed != marked) {
             corrections.put(viewer, rationed);
         } else if (!corrections.isEmpty()) {
@@ -115,6 +118,16 @@ public final class SilentViewerClaims {
             draft.classify(seat, ladder);
         }
         return ladder == null || !seat.isAtGoal(ladder);
+    }
+
+    /** Whether a link without limit would give it more. */
+    private static boolean isShort(Draft draft, Seat seat) {
+        Ladder ladder = draft.lineup.ladder(seat.channel);
+        if (ladder == null) {
+            return false;
+        }
+        draft.classify(seat, ladder);
+        return draft.wishWithoutCeiling(seat, ladder).penalty(seat.heldTier()) > 0;
     }
 
     /** Whether the record must be made, even if it moves nobody. */

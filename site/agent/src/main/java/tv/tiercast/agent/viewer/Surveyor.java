@@ -145,6 +145,12 @@ final class Surveyor {
         if (ladder != null && row.mayHoldUndated()) {
             link = sessions.all().get(slot).withoutUndatedRaise(link, ladder, nowMs);
         }
+        if (ladder != null
+                && !LinkState.showsGoal(link)
+                && !row.mayHoldUndated()
+                && !(row.hasPort() && lines.limits(sessions.all().get(slot)))) {
+            link = survey.withWish(link, filter, ladder);
+        }
         boolean silent = filter.silentMs() >= ViewerBriefs.SILENCE_BRIEFED_AFTER_MS;
         if (silent != row.briefedAsSilent()) {
             row.setBriefedAsSilent(silent);
