@@ -13,9 +13,10 @@ Eight cores allow about one such pass in 45 minutes, so a fault that shows in on
 |---|---|---|---|
 | `VideoIT`: no admission was judged | Twice in CI | [The first joins raced the lab's watch](bugs/video-run-fails-after-its-summary.md) | Dropping the watch's first SYN. The old lab judged 0 joins, and the new one 12. |
 | `VideoIT`: a restart cost 3.6 s of picture | Once, on a machine with three times too much work | [Frames were dated by the clock, though the head-end was seconds behind](bugs/late-head-end-damages-pictures.md) | Pausing the head-end for 40 ms in every 70 |
-| The independent check: viewers were told of a delivery before it was saved | Once, on three cores | The run stopped its monitors and then its viewers. Sites still raise viewers then, so one heard of a delivery that no monitor had seen. The viewers now stop first, and the monitors read up to that moment. | Not yet |
+| The independent check: viewers were told of a delivery before it was saved | Once, on three cores | The run stopped its monitors and then its viewers. Sites still raise viewers then, so one heard of a delivery that no monitor had seen. The viewers now stop first, and the monitors read up to that moment. | Ten seconds between the two stops. One second caught no delivery. |
+| The independent check: a delivered move was not stored | Once, with two runs on the same cores | The API listed only the net effect of a site's unconfirmed records. A raise had been delivered just before the site was cut off, and was missing, though the records after it were there. A later stored record must have taken it back. Such a move is now listed. | `SiteQueriesTest`, not on real processes |
 
-The last looked like a lost disk's fault, since the run had one. The record showed that the delivery was missing altogether, and that its time was the run's last tenth of a second.
+The third looked like a lost disk's fault, since the run had one. The record showed that the delivery was missing altogether, and that its time was the run's last tenth of a second.
 
 ## Failed only for lack of cores
 

@@ -1,6 +1,7 @@
 package tv.tiercast.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static tv.tiercast.controller.TestCluster.BASE_KBPS;
 import static tv.tiercast.controller.TestCluster.declaration;
 
@@ -72,6 +73,19 @@ class SiteQueriesTest {
         assertThat(cluster.reply(0, 1, COPY).getCopy().getLedger().getUnconfirmedList())
                 .isEmpty();
         assertThat(story(21)).isEmpty();
+    }
+
+    @Test
+    void aStoredMoveThatALaterRecordTakesBackIsStillUnconfirmed() throws Exception {
+        SiteSnapshot before = cluster.reply(0, 1, COPY).getCopy().getLedger();
+        long zapper = before.getViewer(0);
+        Change.Builder leave = Change.newBuilder().setViewer(21).setGone(true).setReason(Reason.EXPIRED);
+        agent.store(agent.join(21, 15), agent.join(zapper, 15));
+        agent.store(Steps.of(agent.next().addChanges(leave).build()), agent.join(zapper, before.getChannel(0)));
+
+        assertThat(cluster.reply(0, 1, COPY).getCopy().getLedger().getUnconfirmedList())
+                .extracting(Change::getViewer, Change::getChannel, Change::getGone)
+                .containsExactly(tuple(21L, 0, true), tuple(zapper, before.getChannel(0), false));
     }
 
     @Test

@@ -38,6 +38,26 @@ public final class LedgerDifference {
         return moves;
     }
 
+    /** Whether the change puts its viewer in another group than this ledger does, or in none. */
+    public static boolean isMove(Ledger from, Change change) {
+        int slot = from.slotOf(change.getViewer());
+        return slot == Ledger.NONE
+                ? !change.getGone()
+                : change.getGone() || from.channel(slot) != change.getChannel() || from.kbps(slot) != change.getKbps();
+    }
+
+    /** The change that puts a viewer where this ledger has it. */
+    public static Change backTo(Ledger ledger, long viewer) {
+        int slot = ledger.slotOf(viewer);
+        return slot == Ledger.NONE
+                ? Change.newBuilder()
+                        .setViewer(viewer)
+                        .setGone(true)
+                        .setReason(Reason.LEFT)
+                        .build()
+                : stayOf(ledger, slot).build();
+    }
+
     public static Change.Builder placeOf(Ledger ledger, int slot) {
         return Change.newBuilder()
                 .setViewer(ledger.viewer(slot))

@@ -4,7 +4,10 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.story.FoldedStories;
@@ -18,6 +21,7 @@ import tv.tiercast.core.ledger.RefusedDemand;
 import tv.tiercast.core.ledger.ViewerIndex;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.ledger.Change;
 
 /** Finishes a shard's reply on the asker's thread, by rebuilding the sites that it has sent as bytes. */
 public final class Replies {
@@ -61,9 +65,24 @@ public final class Replies {
                     .setBudget(sent.getDueBudget()); // no other is in force at a site that was never opened
         }
         if (chain.end().version() > ledger.version()) {
-            copy.getLedgerBuilder().addAllUnconfirmed(LedgerDifference.moves(ledger, chain.end()));
+            copy.getLedgerBuilder().addAllUnconfirmed(unconfirmed(chain));
         }
         return copy.build();
+    }
+
+    /** A move that a later record takes back is listed too, since the site may have delivered only the first of the two. */
+    private static Collection<Change> unconfirmed(Chain chain) {
+        Map<Long, Change> byViewer = new LinkedHashMap<>();
+        LedgerDifference.moves(chain.base(), chain.end()).forEach(move -> byViewer.put(move.getViewer(), move));
+        for (ChainStep step : chain.tail()) {
+            for (Change change : step.getRecord().getChangesList()) {
+                if (LedgerDifference.isMove(chain.base(), change)) {
+                    byViewer.computeIfAbsent(
+                            change.getViewer(), viewer -> LedgerDifference.backTo(chain.end(), viewer));
+                }
+            }
+        }
+        return byViewer.values();
     }
 
     /** Events above the delivered version are those of the tail. */
