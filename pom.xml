@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>tv.tiercast</groupId>
   <artifactId>tiercast</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <name>Tiercast</name>
   <description>Puts live-TV viewers in multicast quality tiers, within each site's uplink budget.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>tv.tiercast</groupId>
     <artifactId>tiercast</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>tiercast-cli</artifactId>
   <description>The command line, the release archive and the Debian package.</description>

@@ -1,6 +1,6 @@
 # Every node by hand, with keys that are made offline, as the manual of release 0.5.0 has it. It must go on working.
-tar -xzf tiercast-0.7.0.tar.gz
-export PATH="$PWD/tiercast-0.7.0/bin:$PATH"
+tar -xzf tiercast-0.8.0.tar.gz
+export PATH="$PWD/tiercast-0.8.0/bin:$PATH"
 C0=127.0.0.1:7100 C1=127.0.0.1:7110 C2=127.0.0.1:7120
 SITE_PORTS=127.0.0.1:7101,127.0.0.1:7111,127.0.0.1:7121
 AGENT=127.0.0.1:7500 STANDBY=127.0.0.1:7510 FORWARDER=127.0.0.1:7600
@@ -11,7 +11,7 @@ tiercast keys enrol keys agent agent-2 --sites 0
 export TIERCAST_CLUSTER="$PWD/keys/cluster.json"
 for n in 0 1 2; do
   tiercast init --keys keys/controller-$n --data data/controller-$n \
-    --network tiercast-0.7.0/examples/network/network.yaml
+    --network tiercast-0.8.0/examples/network/network.yaml
   tiercast controller --keys keys/controller-$n --data data/controller-$n --peer $C0,$C1,$C2 >controller-$n.log 2>&1 &
 done
 printf 'viewer,port\n1001,line1\n' >ports.csv

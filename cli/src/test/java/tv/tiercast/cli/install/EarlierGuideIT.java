@@ -13,14 +13,14 @@ import tv.tiercast.cli.Distribution;
 /** Runs the install guide of 0.5.0, from the release archive, outside the checkout, in a network of their own. */
 @Tag("linux")
 class EarlierGuideIT {
-    private static final String ARCHIVE = "tiercast-0.7.0.tar.gz";
+    private static final String ARCHIVE = "tiercast-0.8.0.tar.gz";
     private static final String PREAMBLE = """
             trap 'kill $(jobs -p); wait' EXIT
             export PATH="$PATH:/usr/sbin:/sbin"
             """;
     private static final String AFTERWARDS = """
             tiercast site 0
-            cp -r tiercast-0.7.0/examples/network edited
+            cp -r tiercast-0.8.0/examples/network edited
             echo '      - {kbps: 9000, height: 1080, codec: h264}' >>edited/network.yaml
             tiercast config apply edited/network.yaml || echo "refused with $?"
             """;
@@ -43,10 +43,10 @@ class EarlierGuideIT {
                     .doesNotContain("steers no video")
                     .contains("no address: films at 9000 kbit/s", "refused with 2");
         }
-        assertThat(home.resolve("tiercast-0.7.0/journal")).doesNotExist();
-        assertThat(home.resolve("tiercast-0.7.0/systemd/tiercast-agent.service"))
+        assertThat(home.resolve("tiercast-0.8.0/journal")).doesNotExist();
+        assertThat(home.resolve("tiercast-0.8.0/systemd/tiercast-agent.service"))
                 .exists();
-        assertThat(home.resolve("tiercast-0.7.0/common/protocol/src/main/protobuf/tiercast/viewer.proto"))
+        assertThat(home.resolve("tiercast-0.8.0/common/protocol/src/main/protobuf/tiercast/viewer.proto"))
                 .exists();
     }
 }
