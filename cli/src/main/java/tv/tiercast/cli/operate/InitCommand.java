@@ -10,7 +10,6 @@ import picocli.CommandLine.Spec;
 import tv.tiercast.api.setup.ClusterInit;
 import tv.tiercast.cli.Warnings;
 import tv.tiercast.config.network.NetworkFile;
-import tv.tiercast.config.network.TierAddresses;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.replication.Cluster;
 
@@ -32,7 +31,7 @@ public final class InitCommand implements Runnable {
     @Option(
             names = "--network",
             paramLabel = "FILE",
-            description = "The network's YAML file. Default: the built-in channels, and no sites until 'config apply'.")
+            description = "The network's YAML file. Default: no channels and no sites until 'config apply'.")
     private @Nullable Path network;
 
     @Option(
@@ -47,9 +46,7 @@ public final class InitCommand implements Runnable {
 
     @Override
     public void run() {
-        NetworkConfig config = network == null
-                ? TierAddresses.fill(TierAddresses.builtInCatalog(), NetworkConfig.getDefaultInstance())
-                : NetworkFile.read(network, new Warnings(spec));
+        NetworkConfig config = network == null ? NetworkFile.empty() : NetworkFile.read(network, new Warnings(spec));
         List<String> peers = ClusterInit.init(keys, data, shards, config).stream()
                 .map(member -> member.peerAddress().toString())
                 .toList();

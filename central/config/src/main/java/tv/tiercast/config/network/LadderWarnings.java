@@ -41,6 +41,15 @@ final class LadderWarnings {
                 + ". Give such a device 'switches_codec: true' if it can switch, or name its best codec in 'codecs'"));
     }
 
+    /** A list that has HD and SD under different numbers reads as this. */
+    static void findInLineUp(List<ChannelConfig> channels, Consumer<String> warnings) {
+        if (channels.size() > 1 && channels.stream().allMatch(channel -> channel.getTiersCount() == 1)) {
+            warnings.accept(
+                    "each of the " + channels.size() + " channels has only one tier, so a shortage can lower nobody,"
+                            + " and parks viewers instead. Give a programme's HD and SD streams the same channel");
+        }
+    }
+
     /** Keeping to one codec costs no picture if each codec has a whole ladder. */
     private static Optional<String> lostPicture(ChannelConfig channel, DeviceConfig device) {
         int kept = CodecRule.tiersFor(CodecRule.settled(device), channel);

@@ -39,7 +39,7 @@ public final class NetworkCheck {
         network.getSitesList().forEach(check::site);
         network.getDevicesList().forEach(check::device);
         network.getChannelsList().forEach(check::channel);
-        require(network.getChannelsCount() > 0, "a network needs at least one channel");
+        require(network.getChannelsCount() > 0 || network.getSitesCount() == 0, "a network needs at least one channel");
         require(network.getDevicesCount() > 0, "a network needs at least one device");
         for (ChannelPackage each : network.getPackagesList()) {
             for (int channel : each.getChannelsList()) {

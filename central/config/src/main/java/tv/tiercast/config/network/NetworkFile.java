@@ -40,6 +40,11 @@ public final class NetworkFile {
                 new AddressPlan(network.setPolicy(policy(root)).getPolicy().getRequireAddresses());
     }
 
+    /** What a cluster has until it is given a network: the built-in devices and policy, and no sites or channels. */
+    public static NetworkConfig empty() {
+        return BuiltIn.network(0);
+    }
+
     /** For a caller that has nobody to show warnings to. */
     public static NetworkConfig read(Path file) {
         return read(file, warning -> {});
@@ -108,6 +113,9 @@ public final class NetworkFile {
                     ChannelSection.read(channel.map(), network.getDevicesList(), overheadPercent, warnings),
                     channel::error);
         }
+        LadderWarnings.findInLineUp(
+                network.getChannelsList(),
+                warning -> warnings.accept(String.valueOf(root.error(warning).getMessage())));
         return network.addAllPackages(new PackageSection(network.getChannelsList()).read(root.map("packages")))
                 .build();
     }
