@@ -109,6 +109,7 @@ Read these first. They shaped the product most.
 - [older-releases](older-releases.md): What was deleted that served only older nodes, and how those are refused.
 - [patience-with-a-peer](patience-with-a-peer.md): Six rules turned load into changes of leader, and what replaced them.
 - [a-starved-voter](a-starved-voter.md): Five timers kept an election from ending when it needed a slow controller.
+- [copies-feed-an-overload](copies-feed-an-overload.md): Why a pause of one second slowed requests for five.
 - [a-cold-controller](a-cold-controller.md): A restarted controller leads nothing for 20 s, and why the goals for a failover are still missed.
 - [commit-rounds](commit-rounds.md): A leader's shards commit together as soon as the last commit ends, which halves a store for 1.8 cores.
 - [a-quick-restart](a-quick-restart.md): Where a start's time goes, the repeat that a new leader dropped, and a queue that passed for a slow path.
@@ -167,6 +168,7 @@ Read these first. They shaped the product most.
 - [starting-a-node](starting-a-node.md): Compiler options, the class archive, and what is left of the cold start.
 - [real-time-and-spinning](real-time-and-spinning.md): Why real-time threads hung a node, and what ordinary priority costs.
 - [a-storm-on-all-cores](a-storm-on-all-cores.md): Many sites' cuts are planned side by side, sealed by the senders, and repeated unasked.
+- [less-work-in-a-storm](less-work-in-a-storm.md): Cuts in batches, real time and short turns for a busy lane, a punctual lab, and the second after a storm.
 - [unlanded/tree-of-links](unlanded/tree-of-links.md): The design and first stages of a tree of links inside one site.
 - [serving-first](serving-first.md): Rehearsals slowed a cold start fourfold, and now rest while the machine is busy.
 - [cuts-first](cuts-first.md): A lane plans nothing while a cut waits for the forwarder.

@@ -93,7 +93,10 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
                 () -> forwarder.sendNow(clock.nowMs()));
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
         id = platform.randomLong() | 1;
-        pulse = new Pulse(platform.network(), settings.route(settings.forwarder()), pulses, id);
+        pulse = new Pulse(platform.network(), settings.route(settings.forwarder()), pulses, id, () -> {
+            platform.hurry();
+            cuts.onWarned();
+        });
         loop.execute(() -> start(counting, settings, agent));
     }
 
@@ -223,8 +226,8 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     private void start(Loop counting, LaneSettings settings, AgentSettings agent) {
         Address advertised = settings.advertise() != null ? settings.advertise() : door.address();
-        ViewerLane viewers =
-                new ViewerLane(ladders, door, cuts.holdingFor(platform.network().bursts()), clock::sleptUntilMs);
+        ViewerLane viewers = new ViewerLane(
+                ladders, door, cuts.holdingFor(platform.network().bursts()), platform::crew, clock::sleptUntilMs);
         Allowance takeovers = new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0);
         SiteLogLines log = new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop);
         PlanningTurns turns =
@@ -280,9 +283,12 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
     }
 
     private void advanceWoken() {
+        rounds.run();
         // A site that wakes itself again waits for the next turn.
         long endNanos = loop.nowNanos() + WOKEN_SLICE_NANOS;
-        for (int due = woken.size(); due > 0 && (loop.nowNanos() - endNanos < 0 || cuts.holdsLane()); due--) {
+        for (int due = woken.size();
+                due > 0 && ((loop.nowNanos() - endNanos < 0 && !loop.isHurried()) || cuts.holdsLane());
+                due--) {
             advance(woken.element());
             woken.remove();
         }
