@@ -324,3 +324,37 @@ With nine controllers and 36 shards, each had 4,000 links. Only one of the nine 
 2. **The other findings were waits too.** One shard stored slowly for 37 s of the first audience. At one machine a starved standby won sites that it could not open, which made both `durable` findings.
 3. **Sites changed controller 5,331 times with no fault.** The emptied controller was ready 20 s after its start.
 4. The lab waited a minute in vain for links that nine controllers never have, and 100 s more for the last requests.
+
+## Two million, with sites that ease off
+
+8. What do [one thread for a family of shards, sites that ease off and resting standbys](a-records-way.md) change at two million, and what does a pause then cost?
+
+Both ran once, on 60 site machines, on a merge of those changes with `5ed556b3a` and [the mend of the surveys](bugs/lowered-for-want-of-a-survey.md). The lab doubts both as measurements: on one or two machines its viewers ran seconds late, and each machine is 1.7% of all requests.
+
+| p50 / p99, ms | The limit | The wait | Of that: the lab's delay | To delivery | To the answer |
+|---|---|---|---|---|---|
+| `short-evening`: all requests | 15 / 92 | 60 / 5,931 | 0.2 / 3,736 | 57 / 2,343 | 0.8 / 81 |
+| In calm | 13 / 48 | 29 / 212 | 0.1 / 15 | 28 / 185 | 0.2 / 18 |
+| In the burst | 15 / 78 | 87 / 7,143 | 0.2 / 5,702 | 83 / 3,768 | 1.6 / 98 |
+| On unstarved machines | 14 / 77 | 49 / 1,516 | 0.1 / 11 | 47 / 1,270 | 0.5 / 35 |
+| Every link halved | 0.9 / 38 | 66 / 510 | | | |
+| `restarts`: all requests | 14 / 416 | 48 / 4,112 | 0.1 / 2,458 | 46 / 3,064 | 0.2 / 20 |
+| A link's cut | 0.9 / 28 | 8.5 / 89 | | | |
+| An operator's cut | 14 / 416 | 383 / 3,015 | | | |
+
+`short-evening` had 8 `priority` findings and 19 refusals for overload, and no change of leader. `restarts` kept every promise, and refused 1,126 requests as cut off.
+
+| When the site machines had finished | Half | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| The first audience, s | 25 | 43 | 62 | It lost 38% to its host. |
+| Every link halved, ms | 63 | 120 | 576 | It lost 44%. |
+| The burst of 10 s, s | 10.1 | 10.2 | 16.8 | It lost 50%. |
+| An operator's storm under a kill or an isolation, ms | 94 to 378 | 158 to 564 | 297 to 587 | It waited for an election. |
+| Under a pause | 1,225 and 2,241 | 2,216 and 3,000 | 2,673 and 3,000 | The paused controller led every shard. |
+
+In the burst the mean controller computed for 3.3 cores, was in the kernel for 2.0, idled for 1.8 and lost 0.6. Its shards took 1.0, the history 0.7 and the collector 0.65, in 3.6 GB. The mean site machine computed for 1.1, was in the kernel for 0.7, idled for 1.55 and lost 0.5.
+
+1. **The burst no longer queues at the controllers.** Its median halved, and stayed level for all ten seconds.
+2. **The two seconds after the cut had medians of 1.7 and 0.8 s.** The bare probe then took 90 / 424 ms too, so the controllers' tunnels were full. Each took in 30 MB, mostly by TCP.
+3. **After a pause the tunnels were full for two seconds more,** and the bare probe's median was 330 ms. The links' threads took a whole core.
+4. **One controller led all twelve shards at three of the four pauses,** since one that has restarted is given none for 20 s.
