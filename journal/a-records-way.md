@@ -27,7 +27,7 @@ The machine's tunnel takes 1.3 cores at almost any load, since it sends larger b
 | A store, at a quick machine of sites | 15 | 26 | 23 to 31 |
 
 **I had expected the controllers to be the evening's queue, and on unstarved machines they are not.** They held a record for 9 ms of the burst. The median request took 22 ms on the quickest machine of sites and over 200 on the slowest, through the same controllers. With six such machines in place of fourteen it took 200 on all.
-Nor do a cut's 3,000 records queue there. The 0.9 s after a cut at full size must be the sites' own work, or their hosts'.
+Nor did a cut's 3,000 records queue there, from which I wrongly concluded that the slow second after a cut is the sites' own.
 
 ## The match, which does fill them
 
@@ -66,6 +66,11 @@ It now follows the audience, at 1.3 kB a viewer, and rises only as the memory co
 
 A standby asked five times a second for a lease that it needs only if its owner fails. It now asks once a second while that owner is well. That took a controller's datagrams in calm from 13,800 a second each way to 9,900, and did not change a store's time. A fallback just after an owner's death waits a round trip for its lease.
 The first version rested right after a stall too. Its estimate of a late answer then stayed high for long, so it missed a pause of the controllers, and took over from an owner that had noticed it. `StandbyTest` found that.
+
+### No copy behind an unread one
+
+At full size the controllers [did get a flood after the cut](less-work-in-a-storm.md#the-second-after-the-cut-has-two-causes), which synthetic sites on quick machines had not made. By one controller's byte counts, the sites sent about twice what was then replicated.
+A large append was repeated on its own link until that had lagged for 250 ms, though a link loses nothing. `LongTailTest` counted two such copies. Now none goes until an echo shows that the last was read. One that a controller reads and drops waits up to 200 ms longer for its repeat. The gain at full size is not measured by itself.
 
 ## What lost
 

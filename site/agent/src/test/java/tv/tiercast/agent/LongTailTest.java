@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.core.chain.Steps;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.viewer.Answer;
 
@@ -67,6 +68,26 @@ class LongTailTest extends SiteThatPlans {
                         .map(append -> append.getSteps(append.getStepsCount() - 1))
                         .distinct())
                 .hasSize(appends);
+    }
+
+    @Test
+    void aLargeOneGetsNoCopyBeforeItsLinkHasBeenRead() {
+        controllers.settlesRequests = false;
+        controllers.echoedMs = controllers.siteNowMs() - 100;
+        controllers.appends.clear();
+
+        rig.agent.pause();
+        LongStream.range(100, 160).forEach(id -> rig.player(id).ask(5));
+        rig.run(20);
+        rig.agent.resume();
+        rig.run(500);
+
+        assertThat(controllers.appends.stream()
+                        .filter(append -> append.getSerializedSize() > 1_200)
+                        .flatMap(append -> Steps.parsed(append.getStepsList()).stream())
+                        .map(Steps::versionOf))
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
     }
 
     private List<Player> askTenTimes() {

@@ -220,12 +220,9 @@ public final class ControllerLink extends BatchedLink<FromSite> {
                         <= Math.min(SiteProtocol.CUT_OFF_MS, STALL_MS + 2 * Math.max(0, heardMs() - sentMs));
     }
 
-    /** Whether the controller is behind with this link, and has yet to read what it carried at this time. */
+    /** Whether the controller has yet to show that it has read what this link carried at this time. */
     public boolean stillHolds(long sentMs) {
-        return isLinked()
-                && sentMs >= openedMs
-                && !progress.hasRead(sentMs)
-                && progress.lagMs(clock.nowMs()) > STALL_MS;
+        return isLinked() && sentMs >= openedMs && !progress.hasRead(sentMs);
     }
 
     /** The frame that is being read was sent no earlier than this. */

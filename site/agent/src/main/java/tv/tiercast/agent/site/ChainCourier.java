@@ -116,7 +116,7 @@ public final class ChainCourier {
         return repeats % 2 == 1 ? shard.get().detour(lastMs, repeats / 2, nowMs) : null;
     }
 
-    /** A copy behind an unread one could only add to the work of a controller that is behind. */
+    /** A link loses nothing, so a copy behind an unread one could only add to the work of a controller that is behind. */
     private boolean isUnreadBy(ShardRoute.Route way) {
         return lastWhole != null && lastWhole.link.equals(way.link()) && lastWhole.link.stillHolds(lastWhole.atMs);
     }
