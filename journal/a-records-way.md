@@ -66,6 +66,7 @@ It now follows the audience, at 1.3 kB a viewer, and rises only as the memory co
 
 A standby asked five times a second for a lease that it needs only if its owner fails. It now asks once a second while that owner is well. That took a controller's datagrams in calm from 13,800 a second each way to 9,900, and did not change a store's time. A fallback just after an owner's death waits a round trip for its lease.
 The first version rested right after a stall too. Its estimate of a late answer then stayed high for long, so it missed a pause of the controllers, and took over from an owner that had noticed it. `StandbyTest` found that.
+**It is not kept,** though all the figures here have it. With it a request took 1,052 ms in `AgentFailoverTest`, whose limit is 1,000.
 
 ### No copy behind an unread one
 

@@ -373,11 +373,6 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         }
 
         @Override
-        public boolean mayRest() {
-            return guarded.stream().allMatch(each -> each.site().standsByAWellOwner());
-        }
-
-        @Override
         public void onTopology(Topology topology) {
             if (first) {
                 topologies.accept(topology);

@@ -45,9 +45,6 @@ public final class Controllers {
         /** Whether all the sites have other owners, which are alive. Those go first in a herd of callers. */
         boolean onlyStandsBy();
 
-        /** Whether those owners also give no cause for doubt, so that the lane needs no lease. */
-        boolean mayRest();
-
         /** For each site, that of the cluster to which it belongs. */
         Stream<OptionalLong> foundings();
 
@@ -117,9 +114,7 @@ public final class Controllers {
     public long ask(long nowMs) {
         long dueMs = Long.MAX_VALUE;
         boolean lost = false;
-        boolean resting = listener.mayRest();
         for (ShardRoute shard : inUse()) {
-            shard.contact().setResting(resting, nowMs);
             dueMs = Math.min(dueMs, shard.ask(nowMs));
             if (shard.isBroken()) {
                 review();

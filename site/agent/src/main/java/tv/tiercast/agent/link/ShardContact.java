@@ -56,8 +56,6 @@ public final class ShardContact {
     private long hurriedSinceMs = NEVER;
     private long hurryAtMs;
     private long resumedMs = -NEVER;
-    private boolean resting;
-    private long restedMs;
 
     ShardContact(SiteClock clock, long servedMs) {
         this.clock = clock;
@@ -66,16 +64,6 @@ public final class ShardContact {
 
     void setReplicas(List<ControllerLink> links) {
         replicas = links;
-    }
-
-    /** A lane that rests lets its lease lapse between questions. It asks at once when the rest ends. */
-    void setResting(boolean rests, long nowMs) {
-        if (resting && !rests) {
-            askAtMs = Math.min(askAtMs, nowMs);
-            periodMs = SiteProtocol.ASK_MS;
-        }
-        resting = rests;
-        restedMs = rests ? nowMs : restedMs;
     }
 
     /**
@@ -113,7 +101,7 @@ public final class ShardContact {
     /** A controller has spoken of the shard. */
     void onWord(ControllerLink from, boolean served, long nowMs) {
         if (replicas.contains(from)) {
-            silenceEndedMs = isLongUnheard(nowMs) ? nowMs : silenceEndedMs;
+            silenceEndedMs = heardMs != 0 && nowMs - heardMs > SiteProtocol.LEASE_MS ? nowMs : silenceEndedMs;
             heardMs = nowMs;
             lullEndedMs = isSilent(nowMs) ? nowMs : lullEndedMs;
             unansweredSinceMs = NEVER;
@@ -182,7 +170,7 @@ public final class ShardContact {
 
     /** Whether what the replicas say now may have waited through a silence, theirs or our own. */
     public boolean mayBeReadingBacklog(long nowMs) {
-        return isLongUnheard(nowMs) || nowMs - silenceEndedMs < BACKLOG_MS;
+        return (heardMs != 0 && nowMs - heardMs > SiteProtocol.LEASE_MS) || nowMs - silenceEndedMs < BACKLOG_MS;
     }
 
     /** When a replica last spoke of the shard; 0 if none has. */
@@ -211,11 +199,6 @@ public final class ShardContact {
         return provedMs;
     }
 
-    /** A rest is no silence. */
-    private boolean isLongUnheard(long nowMs) {
-        return heardMs != 0 && nowMs - Math.max(heardMs, restedMs) > SiteProtocol.LEASE_MS;
-    }
-
     private boolean isPaused(long nowMs) {
         return askAtMs != 0 && nowMs - askAtMs > PAUSE_MS;
     }
@@ -237,7 +220,7 @@ public final class ShardContact {
         roundAtMs = roundAtMs == NEVER ? nowMs + roundTrips.lateMs() : roundAtMs;
         // No lease is to be had behind a slower controller, so it is asked less.
         long slowedMs = Math.min(2 * SiteProtocol.ASK_MS, Math.max(SiteProtocol.ASK_MS, roundTrips.usualMs() / 2));
-        periodMs = clock.jitter(resting ? SiteProtocol.RESTING_ASK_MS : slowedMs, 0.05);
+        periodMs = clock.jitter(slowedMs, 0.05);
         askAtMs = nowMs + periodMs;
     }
 }

@@ -99,11 +99,6 @@ final class SyntheticLane {
         }
 
         @Override
-        public boolean mayRest() {
-            return !owns;
-        }
-
-        @Override
         public Stream<OptionalLong> foundings() {
             return Stream.empty();
         }
