@@ -19,7 +19,7 @@ We logged every such lowering whose viewer's last reports showed room, with all 
 
 ## The mend
 
-A survey's word alone no longer lowers anyone past an open group (`OwedRides`).
+At a site whose records are stored slowly, or whose reports are late, a survey's word alone no longer lowers anyone past an open group (`OwedRides`). The third step holds at every site.
 
 1. The agent takes a second look at that viewer's reports. If they show room, it plans again with that state.
 2. If they show room but are too old or too few, and the viewer has not fallen silent, the site waits for the next, for 3 s at most.
@@ -30,7 +30,8 @@ The old guard is left for a log that takes over 1.85 s, and refuses only after t
 We thought of judging all moves again at delivery, by the newest reports. That would replace dating surveys ahead, and no record would expire for its age. But it changes what `fresh` rests on, and it would not help while reports are unread.
 We also thought of surveying viewers during their requests. They would then be raised on the channel that they are leaving.
 
-**Cost.** Each second plan reads the whole site, and is a review. A wait holds up the site's other requests. Neither was timed.
+**Cost.** Each second plan reads the whole site, and is a review. A wait holds up the site's other requests.
+We first did both at every site, and for every kind of viewer, without timing it. On a quiet machine the p99 of `homes.yaml` then rose from 38 to 53 ms to 46, 370 and 1,979, and that of a burst at a site of 50,000 from about 90 to 199 to 801. By reading, a screen on a shared line could be doubted but never measured again, so it held its site for the whole 3 s. Such screens and paced viewers now get no second look, and so can still be lowered behind a slow log.
 
 **Tests.** Six cases of `OwedRidesTest` were seen to fail with their part of the mend taken out. The simulation's new mix `starved` had refusals in 6 of 30 seeds of an early form, and then none.
 It has never made the checker report such a lowering, in about 200 seeds of the old code. The checker judges a ride only for a viewer that is below its minimum score, and whose request was settled 2 s before.

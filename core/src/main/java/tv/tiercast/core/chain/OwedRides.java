@@ -27,8 +27,8 @@ import tv.tiercast.protocol.site.SiteRequest;
 
 /**
  * A viewer whose group must close is owed a higher one that is open anyway, if its link carries that. The planner knows only the
- * last survey, which lacks a viewer that has a request under way, or whose reports are unread or too old for a slow log. So no
- * record lowers a viewer past such a group on a survey's word alone. See journal/bugs/lowered-for-want-of-a-survey.md.
+ * last survey, which lacks a viewer that has a request under way, or whose reports are unread or too old for a slow log. So a
+ * site that is slow looks again before it lowers a viewer past such a group. See journal/bugs/lowered-for-want-of-a-survey.md.
  */
 final class OwedRides {
     /** How long planning waits for reports, or for a quicker log. */

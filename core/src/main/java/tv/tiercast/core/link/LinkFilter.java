@@ -433,11 +433,7 @@ public final class LinkFilter extends LossWindow {
 
     /** The most that a survey at {@code thenMs} would allow, if the reports to come are like the fresh ones, or else the last. */
     int mayShowKbps(long nowMs, long thenMs) {
-        int count = Math.max(1, count(nowMs));
-        if (has(0, CAPACITY)) {
-            return rideKbps(count, HEADROOM * MAX_SWING, thenMs);
-        }
-        return kbps(0) == 0 || showsLoss(count) || isCautious(thenMs) ? 0 : Integer.MAX_VALUE;
+        return has(0, CAPACITY) ? rideKbps(Math.max(1, count(nowMs)), HEADROOM * MAX_SWING, thenMs) : 0;
     }
 
     /** Whether the reports that are fresh now would raise it above its tier. */
@@ -451,10 +447,6 @@ public final class LinkFilter extends LossWindow {
 
     private int rideKbps(int count, double headroom, long nowMs) {
         return (int) Math.min(leastKbps(count, 0) / headroom, Math.max(allowedKbps(count, nowMs), get(YIELDED_KBPS)));
-    }
-
-    private boolean isCautious(long nowMs) {
-        return get(FAILED_KBPS) != NO_TIER && nowMs - cell(DROPPED_MS) <= (HOLD_MS << get(STRIKES)) + CAUTION_MS;
     }
 
     /** What the link probably carries, less headroom; 0 if no fresh report says. */
@@ -585,7 +577,7 @@ public final class LinkFilter extends LossWindow {
                 || (tierKbps() > 0 && mostKbps(count) == 0)) {
             return tierKbps();
         }
-        if (!isCautious(nowMs)) {
+        if (get(FAILED_KBPS) == NO_TIER || nowMs - cell(DROPPED_MS) > (HOLD_MS << get(STRIKES)) + CAUTION_MS) {
             return Integer.MAX_VALUE;
         }
         return Math.max(get(YIELDED_KBPS), nowMs - cell(RAISED_MS) < HOLD_MS ? tierKbps() : next(ladderKbps));

@@ -15,9 +15,4 @@ public record SecondLook(int link, long oldestMs, int mayShowKbps) {
     public SecondLook withoutProspect() {
         return new SecondLook(link, oldestMs, 0);
     }
-
-    /** The same, where nothing but a survey may raise the viewer. */
-    public SecondLook withoutState() {
-        return new SecondLook(LinkState.NONE, 0, mayShowKbps);
-    }
 }

@@ -101,10 +101,27 @@ class OwedRidesTest {
     }
 
     @Test
-    void noJoinWaitsForAViewerThatHasFallenSilent() {
+    void noJoinWaitsWhileReportsAreReadAndRecordsStoredInGoodTime() {
+        rider.reporting = false;
+        rig.run(5_000);
+        rider.bandwidthKbps = 7_000; // enough for the higher group, but not on a lone report
+        rider.reporting = true;
+        rig.await("a report", 1_100, hasSentMore());
+        rig.run(20);
+
+        newcomer.ask(6);
+
+        assertThat(newcomer.outcome(100).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+    }
+
+    @Test
+    void norForAViewerThatHasFallenSilent() {
         widenTheRidersLink();
         rider.reporting = false;
         rig.run(5_000);
+        rig.controllers.announcedCommitMs = 1_000;
+        rig.controllers.announce();
+        rig.run(100);
 
         newcomer.ask(6);
 

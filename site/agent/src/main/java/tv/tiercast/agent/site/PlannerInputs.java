@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.agent.viewer.Audience;
+import tv.tiercast.core.link.SecondLook;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.draft.RequestReports;
 import tv.tiercast.protocol.ledger.Owner;
@@ -20,6 +21,9 @@ import tv.tiercast.protocol.site.ToSite;
 final class PlannerInputs {
     /** After a record has expired, the oldest reports are left out for this long. */
     private static final long SLOW_FOR_MS = 20_000;
+
+    /** A survey that is dated no further ahead has two reports of a viewer that has missed one. */
+    private static final long TRUSTED_AHEAD_MS = 450;
 
     /** It is also longer than a turn of planning. */
     private static final long LEAST_BETWEEN_SURVEYS_MS = 25;
@@ -115,6 +119,13 @@ final class PlannerInputs {
     private boolean isOutrun(long nowMs) {
         return nowMs - surveyedMs >= LEAST_BETWEEN_SURVEYS_MS
                 && !isUsable(measurements.oldestMs(), nowMs + LEAST_BETWEEN_SURVEYS_MS);
+    }
+
+    /** While reports are read and records stored in good time, a survey lacks only what the viewer has failed to show. */
+    SecondLook lookAgain(long viewer, long nowMs) {
+        return aheadMs(nowMs) > TRUSTED_AHEAD_MS || audience.lacksReports(nowMs)
+                ? audience.lookAgain(viewer, nowMs, shard.get().surveyAheadMs(false))
+                : SecondLook.NOTHING;
     }
 
     Measurements usable(long nowMs) {

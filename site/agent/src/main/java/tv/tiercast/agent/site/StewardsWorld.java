@@ -147,7 +147,7 @@ final class StewardsWorld implements SiteWorld {
 
     @Override
     public SecondLook lookAgain(long viewer) {
-        return site.audience.lookAgain(viewer, nowMs(), surveyAheadMs());
+        return records.inputs.lookAgain(viewer, nowMs());
     }
 
     @Override

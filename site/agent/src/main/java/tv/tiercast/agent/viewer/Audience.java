@@ -274,6 +274,11 @@ public final class Audience {
         return surveyor.describe(queue.underWay(seq), nowMs, aheadMs);
     }
 
+    /** Whether the site's reports as a whole are late, or wait to be read. */
+    public boolean lacksReports(long nowMs) {
+        return reception.lacksReports(nowMs);
+    }
+
     public SecondLook lookAgain(long viewer, long nowMs, long aheadMs) {
         Session session = sessions.find(viewer);
         if (session == null) {

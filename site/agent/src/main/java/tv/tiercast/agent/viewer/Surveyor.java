@@ -211,13 +211,9 @@ final class Surveyor {
 
     SecondLook lookAgain(Session session, long nowMs, long aheadMs) {
         // Only the division of a line says what its screens may have.
-        boolean onLine = lines.limits(session);
-        if (session.mayHoldUndated()
-                || (onLine && LinkState.isCrowded(Math.max(LinkState.NONE, session.surveyedLink())))) {
-            return SecondLook.NOTHING;
-        }
-        SecondLook look = survey.lookAgain(session.filter(), session.channel(), session.kbps(), nowMs, aheadMs);
-        return onLine ? look.withoutState() : look;
+        return session.mayHoldUndated() || lines.limits(session)
+                ? SecondLook.NOTHING
+                : survey.lookAgain(session.filter(), session.channel(), session.kbps(), nowMs, aheadMs);
     }
 
     /** Made anew for each sending, so that a repeated request does not carry an old measurement. */

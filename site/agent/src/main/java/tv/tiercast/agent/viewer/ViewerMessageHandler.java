@@ -31,6 +31,8 @@ public final class ViewerMessageHandler {
     /** A viewer whose last report is so much older than another's has missed two, even if the lane thins them. */
     private static final long LEFT_BEHIND_MS = 3_200;
 
+    private static final long UNREAD_MS = 500;
+
     final SessionTable table;
 
     private final Sessions sessions;
@@ -349,6 +351,11 @@ public final class ViewerMessageHandler {
             row.setNewestMessageMs(Math.max(row.newestMessageMs(), message.stampMs));
             sessions.heardAsUsual(row);
         }
+    }
+
+    /** Whether none of the site's viewers has been heard to report on time. */
+    boolean lacksReports(long nowMs) {
+        return nowMs - newestReportMs > ClockSync.LATE_MS + UNREAD_MS;
     }
 
     /** Whether the viewer lacks recent reports by its own doing, and not because they wait to be read. */
