@@ -25,6 +25,9 @@ final class PlannerInputs {
     /** A survey that is dated no further ahead has two reports of a viewer that has missed one. */
     private static final long TRUSTED_AHEAD_MS = 450;
 
+    /** After a slow spell, surveys lack reports until each viewer has sent two. */
+    private static final long DOUBTED_FOR_MS = 2_000;
+
     /** It is also longer than a turn of planning. */
     private static final long LEAST_BETWEEN_SURVEYS_MS = 25;
     /** Less than a tick of the lane. */
@@ -43,6 +46,7 @@ final class PlannerInputs {
     private long surveyedMs;
     private long partMs;
     private long slowUntilMs;
+    private long doubtedUntilMs;
 
     /** In this turn, by their sequence numbers. */
     private final Map<Long, SiteRequest> described = new TreeMap<>();
@@ -103,6 +107,7 @@ final class PlannerInputs {
 
     private void surveyNext(boolean toEnd, long version, long nowMs) {
         partMs = nowMs;
+        doubtedUntilMs = isSlow(nowMs) ? nowMs + DOUBTED_FOR_MS : doubtedUntilMs;
         Survey.Builder states = audience.listChanges(toEnd, version, nowMs, aheadMs(nowMs));
         if (surveys++ == 0) {
             audience.listAll(states);
@@ -123,9 +128,13 @@ final class PlannerInputs {
 
     /** While reports are read and records stored in good time, a survey lacks only what the viewer has failed to show. */
     SecondLook lookAgain(long viewer, long nowMs) {
-        return aheadMs(nowMs) > TRUSTED_AHEAD_MS || audience.lacksReports(nowMs)
+        return nowMs < doubtedUntilMs || isSlow(nowMs)
                 ? audience.lookAgain(viewer, nowMs, shard.get().surveyAheadMs(false))
                 : SecondLook.NOTHING;
+    }
+
+    private boolean isSlow(long nowMs) {
+        return aheadMs(nowMs) > TRUSTED_AHEAD_MS || audience.lacksReports(nowMs);
     }
 
     Measurements usable(long nowMs) {
