@@ -80,6 +80,7 @@ Read these first. They shaped the product most.
 - [emergency-broadcast](emergency-broadcast.md): One record changes everyone's channel, and a cut-off site can end it.
 - [planned-work](planned-work.md): A planned budget is a source of its own, and is fitted before it starts.
 - [taking-out-links-and-broadcasts](taking-out-links-and-broadcasts.md): Why shared links and emergency broadcasts were removed before their release, and what a sound design needs.
+- [a-tree-of-links](a-tree-of-links.md): One site as a whole ring, with a tree of links below its uplink. It is partly built.
 - [shared-links](shared-links.md): Sites behind one link are granted groups and room, in place of shares.
 
 ## Controllers and replication
@@ -165,7 +166,6 @@ Read these first. They shaped the product most.
 - [starting-a-node](starting-a-node.md): Compiler options, the class archive, and what is left of the cold start.
 - [real-time-and-spinning](real-time-and-spinning.md): Why real-time threads hung a node, and what ordinary priority costs.
 - [a-storm-on-all-cores](a-storm-on-all-cores.md): Many sites' cuts are planned side by side, sealed by the senders, and repeated unasked.
-- [unlanded/tree-of-links](unlanded/tree-of-links.md): The design and first stages of a tree of links inside one site.
 - [serving-first](serving-first.md): Rehearsals slowed a cold start fourfold, and now rest while the machine is busy.
 - [cuts-first](cuts-first.md): A lane plans nothing while a cut waits for the forwarder.
 - [an-agents-lane-under-load](an-agents-lane-under-load.md): Where an agent's CPU goes at full size, and three goals that were missed.

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.CutRecord;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LedgerDifference;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
@@ -22,8 +23,8 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 public final class Chain {
     /** A step of the tail, with what it leaves. */
     record Entry(ChainStep step, SiteFacts facts, @Nullable CutRecord cut) {
-        long loadKbps() {
-            return facts.loadKbps();
+        LinkKbps loads() {
+            return facts.loads();
         }
 
         Budget budget() {
@@ -74,7 +75,9 @@ public final class Chain {
         if (last.cut != null && last.step.getRecord().hasCohorts()) {
             step.getCountsBuilder().setMoved(last.cut.moved());
         }
-        return last.facts.countedIn(step.build());
+        SiteFacts parent = tail.size() == 1 ? baseFacts : tail.get(tail.size() - 2).facts;
+        boolean sameLinks = step.hasRecord() && !step.getRecord().hasBudget();
+        return last.facts.countedIn(step.build(), sameLinks ? parent.loads() : LinkKbps.NOTHING);
     }
 
     /** The steps that are not known to be delivered. They may yet be voided. */
@@ -125,7 +128,7 @@ public final class Chain {
         }
         Ledger logged = at(table.version());
         return logged.throughSeq() != table.throughSeq()
-                || logged.budgetKbps() != table.budgetKbps()
+                || !LinkKbps.allowedBy(logged.budget()).equals(LinkKbps.allowedBy(table.budget()))
                 || logged.budget().getRevision() != table.budget().getRevision()
                 || !LedgerDifference.moves(table, logged).isEmpty();
     }

@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.CountLimit;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.chain.KeptStep;
@@ -263,7 +264,7 @@ public final class ChainKeeper {
         SiteFacts parent = tail.parentOf(step);
         SiteFacts facts = parent.after(step);
         StepLimits.checkCounts(facts);
-        if (!step.mayCut() || facts.budgetKbps() >= parent.loadKbps()) {
+        if (!step.mayCut() || !parent.loads().isAbove(LinkKbps.allowedBy(facts.budget()))) {
             requireDeclared(facts);
         }
         tail.add(step, facts);
@@ -273,12 +274,11 @@ public final class ChainKeeper {
     @SuppressWarnings("ReferenceEquality") // both are replaced only when they change
     private void requireDeclared(SiteFacts facts) {
         if (facts.budget() != obedient || declared != obeyed) {
-            long limitKbps = declared.limitKbps(facts.budget());
-            if (facts.loadKbps() > limitKbps) {
+            LinkKbps limits = declared.limits(facts.budget());
+            if (facts.loads().isAbove(limits)) {
                 throw new BrokenRuleException(
-                        BrokenRule.OVER_THE_DECLARED,
-                        "it needs " + facts.loadKbps() + " kbit/s of a declared " + limitKbps);
-            } else if (facts.budgetKbps() <= limitKbps) {
+                        BrokenRule.OVER_THE_DECLARED, "it needs " + facts.loads() + " of a declared " + limits);
+            } else if (!LinkKbps.allowedBy(facts.budget()).isAbove(limits)) {
                 obedient = facts.budget();
                 obeyed = declared;
             }

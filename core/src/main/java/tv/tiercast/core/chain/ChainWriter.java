@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.chain.Tenure.Outcome;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.plan.FallbackPlanner;
@@ -148,7 +149,7 @@ final class ChainWriter implements Tenure {
 
     private void voidTail(SiteLimits.@Nullable EarlyCut early) {
         Ledger parent = early != null ? early.uncut() : sent();
-        long uncutLoadKbps = parent.loadKbps();
+        LinkKbps uncut = LinkKbps.carriedBy(parent);
         SiteRecord.Builder record = early != null
                 ? planner.cut(parent, parts.draft().recordOf(early), early.budget(), world.nowMs())
                         .setEarly(true)
@@ -156,7 +157,7 @@ final class ChainWriter implements Tenure {
         plansBlind |= installer.agedVoids() >= MAX_AGED_VOIDS && world.nowMs() >= installer.takesDeadlinesAtMs();
         write(record, parent.version());
         riders.onVoided(parent.version());
-        installer.onVoided(uncutLoadKbps);
+        installer.onVoided(uncut);
         if (early == null) {
             // The next waits for its receipt, so a site that is cut off does not use its versions up.
             appender.awaitAnswer();
@@ -166,7 +167,7 @@ final class ChainWriter implements Tenure {
     /** A cut that cannot be early, or an empty record if the delivered table fits. */
     private SiteRecord.Builder refit(Ledger delivered) {
         Budget budget = parts.limits().binding(delivered.budget());
-        if (Budgets.effectiveKbps(budget) >= delivered.loadKbps()) {
+        if (delivered.fits(budget)) {
             return SiteRecord.newBuilder();
         }
         Lineup catalog = settings().catalog();

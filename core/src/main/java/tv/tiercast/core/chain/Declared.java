@@ -1,8 +1,12 @@
 package tv.tiercast.core.chain;
 
+import java.util.List;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.chain.DeclaredBudget;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
@@ -34,13 +38,55 @@ public record Declared(DeclaredBudget message) {
         return revised(Budgets.takeOrRefuse(asBudget(), declaration));
     }
 
+    /** The same for a link of the site's tree. The uplink's name is empty. */
+    public Declared declare(String link, Declaration declaration) {
+        return link.isEmpty() ? declare(declaration) : with(link, ofLink(link).declare(declaration));
+    }
+
+    /** Those of a link below the uplink. They go by its name alone, so they hold wherever a change of the network puts it. */
+    public Declared ofLink(String link) {
+        return new Declared(message.getLinksOrDefault(link, DeclaredBudget.getDefaultInstance()));
+    }
+
     public Declared expire(long wallMs) {
-        return revised(Budgets.expire(asBudget(), wallMs));
+        Declared next = revised(Budgets.expire(asBudget(), wallMs));
+        for (String link : message.getLinksMap().keySet()) {
+            next = next.with(link, ofLink(link).expire(wallMs));
+        }
+        return next;
+    }
+
+    private Declared with(String link, Declared own) {
+        return own.equals(ofLink(link))
+                ? this
+                : new Declared(message.toBuilder()
+                        .setRevision(revision() + 1)
+                        .putLinks(link, own.message.toBuilder().clearRevision().build())
+                        .build());
+    }
+
+    /** A budget with these links, and with what is declared for those that are new to it. */
+    Budget withLinks(Budget budget, List<LinkConfig> links) {
+        return LinkBudgets.configsOf(budget).equals(links) || budget.getRevision() > revision()
+                ? LinkBudgets.withLinks(budget, links)
+                : onLinksOf(LinkBudgets.withLinks(budget, links));
+    }
+
+    private Budget onLinksOf(Budget site) {
+        return LinkBudgets.changed(
+                site,
+                (link, budget) ->
+                        LinkBudgets.underEntry(link, ofLink(link.getName()).joinedWith(budget)));
     }
 
     /** What a budget would allow with these declarations in place of its own. No step but an early cut is stored above it. */
     public long limitKbps(Budget ledgers) {
         return Budgets.effectiveKbps(underShareOf(ledgers));
+    }
+
+    /** The same for every link. */
+    LinkKbps limits(Budget ledgers) {
+        return LinkKbps.allowedBy(underShareOf(ledgers));
     }
 
     /** What a ledger's budget becomes once its site has taken these declarations and these terms. */
@@ -62,7 +108,7 @@ public record Declared(DeclaredBudget message) {
     }
 
     private Budget underShareOf(Budget ledgers) {
-        return Budgets.withTvShare(joinedWith(ledgers), Budgets.tvShare(ledgers));
+        return Budgets.withTvShare(onLinksOf(joinedWith(ledgers)), Budgets.tvShare(ledgers));
     }
 
     private Budget joinedWith(Budget sites) {
@@ -85,6 +131,7 @@ public record Declared(DeclaredBudget message) {
                 .setRevision(revision)
                 .addAllDeclarations(budget.getDeclarationsList())
                 .addAllRefused(budget.getRefusedList())
+                .putAllLinks(message.getLinksMap())
                 .build());
     }
 }

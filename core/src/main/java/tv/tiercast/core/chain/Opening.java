@@ -10,8 +10,8 @@ import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
@@ -58,8 +58,8 @@ final class Opening {
     }
 
     /** Before it is fitted. */
-    long loadKbps() {
-        return newest.loadKbps();
+    LinkKbps loads() {
+        return LinkKbps.carriedBy(newest);
     }
 
     /** An older catalog would take away channels and tiers that viewers have. */
@@ -112,7 +112,8 @@ final class Opening {
         return !source.rollsForward()
                 && newest.version() == tableVersion
                 && table.parked() == 0
-                && table.budgetKbps() == Budgets.effectiveKbps(budget)
+                && LinkKbps.allowedBy(table.budget()).equals(LinkKbps.allowedBy(budget))
+                && table.tree().updatedTo(budget).equals(table.tree())
                 && catalog.under(budget).isThatOf(table);
     }
 

@@ -1,8 +1,11 @@
 package tv.tiercast.core.chain;
 
+import java.util.Arrays;
 import java.util.List;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.ledger.RefusedDemand;
 import tv.tiercast.core.ledger.SavedHolds;
 import tv.tiercast.protocol.chain.ChainStep;
@@ -29,7 +32,7 @@ public record SiteFacts(
         Budget budget,
         long budgetKbps,
         Holds holds,
-        long loadKbps,
+        LinkKbps loads,
         int viewers,
         int parked,
         int rationed,
@@ -47,13 +50,18 @@ public record SiteFacts(
                 ledger.budget(),
                 ledger.budgetKbps(),
                 ledger.holds().saved(),
-                ledger.loadKbps(),
+                LinkKbps.carriedBy(ledger),
                 ledger.size(),
                 ledger.parked(),
                 ledger.rationed(),
                 ledger.groups().carried(),
                 refused.size(),
                 refused.isEmpty() ? 0 : ledger.refusals().lapseWallMs(refused.get(refused.size() - 1)::equals));
+    }
+
+    /** On the uplink. */
+    public long loadKbps() {
+        return loads.kbps(LinkTree.UPLINK);
     }
 
     static SiteFacts of(ChainStep saved) {
@@ -90,14 +98,25 @@ public record SiteFacts(
                 terms.hasBudget() ? terms.getBudget() : budget,
                 terms.hasBudget() ? Budgets.effectiveKbps(terms.getBudget()) : budgetKbps,
                 SavedHolds.savedAfter(holds, terms),
-                step.counts());
+                step.counts(),
+                terms.hasBudget() ? LinkKbps.NOTHING : loads);
     }
 
     /** The step that has led to these facts, with their counts. */
     public ChainStep countedIn(ChainStep step) {
+        return countedIn(step, LinkKbps.NOTHING);
+    }
+
+    /** The same without the links that carry what they did before. A step with a budget lists them all. */
+    ChainStep countedIn(ChainStep step, LinkKbps before) {
+        StepCounts.Builder counts = step.getCounts().toBuilder().clearLink().clearLinkLoadKbps();
+        for (int link = 1; link < loads.size(); link++) {
+            if (link >= before.size() || loads.kbps(link) != before.kbps(link)) {
+                counts.addLink(link).addLinkLoadKbps(loads.kbps(link));
+            }
+        }
         return step.toBuilder()
-                .setCounts(step.getCounts().toBuilder()
-                        .setLoadKbps(loadKbps)
+                .setCounts(counts.setLoadKbps(loadKbps())
                         .setViewers(viewers)
                         .setParked(parked)
                         .setRationed(rationed)
@@ -105,6 +124,22 @@ public record SiteFacts(
                         .setRefused(refused)
                         .setRefusedUntilWallMs(refusedUntilWallMs))
                 .build();
+    }
+
+    private static LinkKbps loadsAfter(LinkKbps before, Budget budget, StepCounts counts) {
+        StepLimits.require(
+                budget.getLinksCount() <= LinkTree.MAX_LINKS && counts.getLinkCount() == counts.getLinkLoadKbpsCount(),
+                "its links are impossible");
+        long[] kbps = new long[1 + budget.getLinksCount()];
+        Arrays.setAll(kbps, link -> link < before.size() ? before.kbps(link) : 0);
+        kbps[LinkTree.UPLINK] = counts.getLoadKbps();
+        for (int i = 0; i < counts.getLinkCount(); i++) {
+            int link = counts.getLink(i);
+            StepLimits.require(
+                    link >= 1 && link < kbps.length && counts.getLinkLoadKbps(i) >= 0, "its links are impossible");
+            kbps[link] = counts.getLinkLoadKbps(i);
+        }
+        return LinkKbps.of(budget, link -> kbps[link]);
     }
 
     private static SiteFacts opened(SiteSnapshot opening, StepCounts counts) {
@@ -116,7 +151,8 @@ public record SiteFacts(
                 opening.getBudget(),
                 Budgets.effectiveKbps(opening.getBudget()),
                 SavedHolds.savedPartOf(opening.getHolds()),
-                counts);
+                counts,
+                LinkKbps.NOTHING);
     }
 
     private static SiteFacts counted(
@@ -127,7 +163,8 @@ public record SiteFacts(
             Budget under,
             long underKbps,
             Holds held,
-            StepCounts counts) {
+            StepCounts counts,
+            LinkKbps before) {
         return new SiteFacts(
                 site,
                 version,
@@ -136,7 +173,7 @@ public record SiteFacts(
                 under,
                 underKbps,
                 held,
-                counts.getLoadKbps(),
+                loadsAfter(before, under, counts),
                 counts.getViewers(),
                 counts.getParked(),
                 counts.getRationed(),

@@ -2,16 +2,20 @@ package tv.tiercast.core.chain;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.FavouredChannels;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.LinkTerms;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.DeclaredBudget;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.site.FallbackObstacle;
 
@@ -33,7 +37,8 @@ final class SiteLimits {
     record EarlyCut(Ledger uncut, Budget budget, Lineup catalog) {}
 
     /** Working the terms out looks at every viewer while a change is put off. */
-    private record KnownTerms(Ledger ledger, long planVersion, SiteTerms.Wanted settings, SiteTerms terms) {}
+    private record KnownTerms(
+            Ledger ledger, long planVersion, SiteTerms.Wanted settings, SiteTerms terms, List<LinkConfig> links) {}
 
     private record KnownFavoured(SiteTerms.Wanted settings, FavouredChannels channels) {}
 
@@ -71,9 +76,14 @@ final class SiteLimits {
                 || known.settings != settings
                 || !known.terms.holdAt(world.wallMs())) {
             known = new KnownTerms(
-                    ledger, ledger.planVersion(), settings, SiteTerms.of(ledger, settings, world.wallMs()));
+                    ledger,
+                    ledger.planVersion(),
+                    settings,
+                    SiteTerms.of(ledger, settings, world.wallMs()),
+                    LinkTerms.of(ledger, settings));
         }
-        Budget budget = world.withOwnFacts(declared.under(known.terms, ledger.budget()));
+        Budget budget =
+                world.withOwnFacts(declared.withLinks(declared.under(known.terms, ledger.budget()), known.links));
         budget = favouredUnder(settings).applyTo(budget);
         return withReading(TierFacts.applyTo(budget, world.foundTiers(), settings.catalog(), world.wallMs()), false);
     }
@@ -100,22 +110,29 @@ final class SiteLimits {
     }
 
     /** A step that leaves this budget is installed with a higher load only if it is a cut. */
-    long maxLoadKbps(Budget ledgers) {
-        return Budgets.effectiveKbps(binding(ledgers));
+    LinkKbps maxLoads(Budget ledgers) {
+        return LinkKbps.allowedBy(binding(ledgers));
+    }
+
+    /** Whether any link of a ledger carries more than the newest reading or revision allows. */
+    boolean isOverloaded(Ledger ledger) {
+        return !ledger.fits(binding(ledger.budget()));
     }
 
     /** Whether the operator is known to have declared less than this table carries. */
     boolean isOverDeclared(Ledger table) {
-        return table.loadKbps() > Budgets.effectiveKbps(declared.into(table.budget()));
+        return !table.fits(declared.into(table.budget()));
     }
 
     /** Whether a cut of so much load to that budget should be dropped, since it would lower viewers for nothing. */
-    boolean hasEnded(long uncutLoadKbps, Budget cut) {
-        long cutKbps = Budgets.effectiveKbps(cut);
-        long limitKbps = maxLoadKbps(cut);
+    boolean hasEnded(LinkKbps uncut, Budget cut) {
+        LinkKbps limits = maxLoads(cut);
         return droppedCuts < MAX_DROPPED_CUTS
-                && uncutLoadKbps > cutKbps
-                && (limitKbps >= uncutLoadKbps || limitKbps - cutKbps > limitKbps / WOBBLE_DIVISOR);
+                && uncut.anyLink(
+                        LinkKbps.allowedBy(cut),
+                        (uncutKbps, cutKbps, link) -> uncutKbps > cutKbps
+                                && (limits.kbps(link) >= uncutKbps
+                                        || limits.kbps(link) - cutKbps > limits.kbps(link) / WOBBLE_DIVISOR));
     }
 
     /** A cut that {@link #hasEnded} has been replaced. */
@@ -148,7 +165,7 @@ final class SiteLimits {
         // A revision that has waited out a pause may have ended, so only a receipt can show that it still binds.
         boolean vouched = world.nowMs() - vouchedMs < LEASE_MS;
         Budget budget = withReading(vouched ? declared.into(delivered.budget()) : delivered.budget(), true);
-        if (Budgets.effectiveKbps(budget) >= delivered.loadKbps()) {
+        if (delivered.fits(budget)) {
             return null;
         }
         return obstacleTo(delivered) == FallbackObstacle.NO_OBSTACLE

@@ -3,6 +3,7 @@ package tv.tiercast.core.chain;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Tenure.Outcome;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.protocol.chain.SiteGrant;
@@ -13,8 +14,7 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 /** Opens a site under a grant: it fences the forwarder, reads its table, stores an {@link Opening}, and installs that. */
 final class SiteOpener implements Tenure {
     /** An opening that has been sent to the controllers, and the table that it was made from. */
-    private record Proposal(
-            Opening opening, SiteSnapshot snapshot, Ledger ledger, long uncutLoadKbps, long tableNumber) {}
+    private record Proposal(Opening opening, SiteSnapshot snapshot, Ledger ledger, LinkKbps uncut, long tableNumber) {}
 
     /** An early cut that goes in the opening's install, and the ledger that it leads to. */
     private record FurtherCut(SiteRecord record, SiteRecord inRows, Ledger ledger) {}
@@ -82,7 +82,7 @@ final class SiteOpener implements Tenure {
                 propose(new Opening(copy, log, alone));
             }
         } else if (appender.storedVersion() >= proposal.ledger.version()
-                && parts.limits().mayDeliver(proposal.uncutLoadKbps > proposal.ledger.budgetKbps())) {
+                && parts.limits().mayDeliver(proposal.uncut.isAbove(LinkKbps.allowedBy(proposal.ledger.budget())))) {
             install(proposal, cut);
         }
         return outcome;
@@ -94,20 +94,23 @@ final class SiteOpener implements Tenure {
         boolean mayExceed =
                 relieves(opened) && (takesACut || !proposed.opening.source().rollsForward());
         return proposed.tableNumber != parts.copy().delivered().version()
-                || (opened.loadKbps() > parts.limits().maxLoadKbps(opened.budget()) && !mayExceed)
+                || (parts.limits().isOverloaded(opened) && !mayExceed)
                 || holdsEndedCut(proposed);
     }
 
     /** The controllers judge a cut by their base, so they may not store one that is above the declarations. */
     private boolean relieves(Ledger opened) {
-        return opened.loadKbps() < parts.copy().delivered().loadKbps()
+        LinkKbps loads = LinkKbps.carriedBy(opened);
+        LinkKbps delivered = LinkKbps.carriedBy(parts.copy().delivered());
+        return delivered.isAbove(loads)
+                && !loads.hasGrownPast(parts.limits().maxLoads(opened.budget()), delivered)
                 && parts.copy().isAtForwarder()
                 && (appender.storedVersion() >= opened.version()
                         || !parts.limits().isOverDeclared(opened));
     }
 
     private boolean holdsEndedCut(Proposal proposed) {
-        return parts.limits().hasEnded(proposed.uncutLoadKbps, proposed.ledger.budget());
+        return parts.limits().hasEnded(proposed.uncut, proposed.ledger.budget());
     }
 
     private void propose(Opening opening) {
@@ -132,7 +135,7 @@ final class SiteOpener implements Tenure {
             parts.limits().onCutDropped();
         }
         long tableNumber = parts.copy().delivered().version();
-        proposal = new Proposal(opening, snapshot, Ledger.fromSnapshot(snapshot), opening.loadKbps(), tableNumber);
+        proposal = new Proposal(opening, snapshot, Ledger.fromSnapshot(snapshot), opening.loads(), tableNumber);
         // The opening ends the tail, of which history must first have what was delivered.
         if (!parts.copy().mayBeUndelivered()
                 && (log == null || !log.isSkippedBy(parts.copy().table()))) {

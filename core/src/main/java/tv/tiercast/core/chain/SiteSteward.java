@@ -141,7 +141,7 @@ public final class SiteSteward {
 
     /** Whether the site delivers more than the newest reading or revision allows. */
     public boolean isOverloaded() {
-        return delivered().loadKbps() > parts.limits().maxLoadKbps(delivered().budget());
+        return parts.limits().isOverloaded(delivered());
     }
 
     /** What would keep a cut from being made without the controllers. */

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import java.util.HashSet;
 import java.util.Set;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.ledger.Change;
@@ -77,7 +78,11 @@ public final class StepLimits {
                         && Integer.compareUnsigned(facts.refused(), Ledger.MAX_VIEWERS) <= 0
                         && facts.loadKbps() <= MAX_LOAD_KBPS,
                 "its counts are impossible");
-        require(facts.loadKbps() >= 0 && facts.loadKbps() <= facts.budgetKbps(), "it is over its own budget");
+        require(
+                facts.loadKbps() >= 0
+                        && facts.loadKbps() <= facts.budgetKbps()
+                        && (facts.loads().size() == 1 || !facts.loads().isAbove(LinkKbps.allowedBy(facts.budget()))),
+                "it is over its own budget");
     }
 
     /** The part of the check that needs no chain, so that a leader can make it before it proposes the step. */

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.StepCounts;
 import tv.tiercast.protocol.ledger.Budget;
@@ -36,6 +37,9 @@ public final class StoredStep {
 
     /** The limits on a step and on a tail leave them out. */
     private static final int MAX_COUNTS_BYTES = 128;
+
+    /** For a link's number and its load, beside those. */
+    private static final int MAX_LINK_BYTES = 12;
 
     /** A rebuild applies an empty record for each version that a void skips. */
     private static final int ROWS_PER_SKIP = 8;
@@ -193,7 +197,11 @@ public final class StoredStep {
             } else if (tag == COUNTS) {
                 counts = input.readMessage(StepCounts.parser(), NO_EXTENSIONS);
                 countsBytes = input.getTotalBytesRead() - start;
-                StepLimits.require(countsBytes <= MAX_COUNTS_BYTES, "its counts are too long");
+                StepLimits.require(
+                        countsBytes
+                                <= MAX_COUNTS_BYTES
+                                        + MAX_LINK_BYTES * Math.min(counts.getLinkCount(), LinkTree.MAX_LINKS),
+                        "its counts are too long");
             } else {
                 if (tag == OPENING) {
                     opening = Steps.parse(bytes);

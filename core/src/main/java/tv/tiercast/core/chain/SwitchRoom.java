@@ -176,7 +176,7 @@ final class SwitchRoom {
 
     private static boolean fits(List<Change> changes, Ledger before, Lineup lineup, int mostGroups) {
         Ledger after = before.amendedBy(changes);
-        return after.loadKbps() <= before.budgetKbps()
+        return after.fits(before.budget())
                 && hasAtMost(mostGroups, after, before)
                 && SplitChanges.channelsOf(changes).stream()
                         .allMatch(channel -> after.groups().carried(channel)

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Tenure.Outcome;
-import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.chain.ChainStep;
@@ -46,11 +46,11 @@ final class TailInstaller {
     private int agedVoids;
     private long takesDeadlinesAtMs = Long.MIN_VALUE;
     private int voidsInARow;
-    private long limitAtVoidKbps;
+    private LinkKbps limitsAtVoid = LinkKbps.NOTHING;
 
     // A void is a cut if its budget is below the load that it found.
     private Chain.@Nullable Entry lastVoid;
-    private long uncutLoadKbps;
+    private LinkKbps uncut = LinkKbps.NOTHING;
 
     TailInstaller(SiteParts parts, Appender appender, Chain chain, SwitchRoom room) {
         this.parts = parts;
@@ -75,8 +75,7 @@ final class TailInstaller {
         int count = chain.countThrough(sentVersion);
         return count > 0
                 ? isOverloaded(chain.entries().get(count - 1))
-                : chain.base().loadKbps()
-                        > parts.limits().maxLoadKbps(chain.base().budget());
+                : parts.limits().isOverloaded(chain.base());
     }
 
     Outcome outcome() {
@@ -107,20 +106,20 @@ final class TailInstaller {
     private boolean drainsBeforeARise() {
         return voidsInARow >= VOIDS_BEFORE_DRAINING
                 && chain.end().version() > sentVersion
-                && parts.limits().maxLoadKbps(chain.end().budget()) > limitAtVoidKbps;
+                && parts.limits().maxLoads(chain.end().budget()).isAbove(limitsAtVoid);
     }
 
     @SuppressWarnings("ReferenceEquality") // most steps pass their parent's budget on
     private boolean passesAboveTheLimit() {
         Budget budget = chain.end().budget();
-        long limitKbps = parts.limits().maxLoadKbps(budget);
-        boolean overloaded = chain.end().loadKbps() > limitKbps;
+        LinkKbps limits = parts.limits().maxLoads(budget);
+        boolean overloaded = chain.endFacts().loads().isAbove(limits);
         for (Chain.Entry entry : chain.entries()) {
             if (entry.budget() != budget) {
                 budget = entry.budget();
-                limitKbps = parts.limits().maxLoadKbps(budget);
+                limits = parts.limits().maxLoads(budget);
             }
-            overloaded |= entry.loadKbps() > limitKbps && entry.version() > sentVersion;
+            overloaded |= entry.version() > sentVersion && entry.loads().isAbove(limits);
         }
         return overloaded;
     }
@@ -135,7 +134,7 @@ final class TailInstaller {
     }
 
     /** The tail now ends with the record that voided the rest of it.  */
-    void onVoided(long loadBeforeKbps) {
+    void onVoided(LinkKbps loadsBefore) {
         if (aged) {
             parts.world().onExpired();
         }
@@ -148,8 +147,8 @@ final class TailInstaller {
         aged = false;
         broken = false;
         voidsInARow++;
-        limitAtVoidKbps = parts.limits().maxLoadKbps(chain.end().budget());
-        uncutLoadKbps = loadBeforeKbps;
+        limitsAtVoid = parts.limits().maxLoads(chain.end().budget());
+        uncut = loadsBefore;
         lastVoid = chain.entries().get(chain.entries().size() - 1);
         if (lastVoid.step().getRecord().getEarly()) {
             parts.world().onCutSent(chain.end());
@@ -198,20 +197,22 @@ final class TailInstaller {
         }
     }
 
+    /** A branch's cut adds its lower tiers to the links above, and one of those may have shrunk since. It is then planned again. */
     private boolean holdsCut() {
         return lastVoid != null
                 && lastVoid.version() > sentVersion
-                && uncutLoadKbps > Budgets.effectiveKbps(lastVoid.budget());
+                && uncut.isAbove(LinkKbps.allowedBy(lastVoid.budget()))
+                && !lastVoid.loads().hasGrownPast(parts.limits().maxLoads(lastVoid.budget()), uncut);
     }
 
     private boolean holdsEndedCut() {
         return lastVoid != null
                 && lastVoid.version() > sentVersion
-                && parts.limits().hasEnded(uncutLoadKbps, lastVoid.budget());
+                && parts.limits().hasEnded(uncut, lastVoid.budget());
     }
 
     private boolean isOverloaded(Chain.Entry entry) {
-        return entry.loadKbps() > parts.limits().maxLoadKbps(entry.budget());
+        return entry.loads().isAbove(parts.limits().maxLoads(entry.budget()));
     }
 
     private void send(List<Chain.Entry> entries) {

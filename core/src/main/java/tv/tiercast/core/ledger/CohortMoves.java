@@ -35,6 +35,7 @@ final class CohortMoves {
             }
         }
         RecordCheck.checkLoad(ledger.site(), ledger.version(), ledger.loadKbps(), ledger.budgetKbps());
+        LinkCheck.checkLoads(ledger);
     }
 
     /** The same record with a change for each viewer. No fallback changes the slots or channels that the ledger supplies. */

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
-/** A record that cuts the budget below the load, and only lowers or parks. No other may be delivered before it is stored. */
+/** A record that cuts the budget of any link below its load, and only lowers or parks. No other may be delivered before it is stored. */
 public final class CutRecord {
     private final SiteRecord record;
 
@@ -59,7 +59,8 @@ public final class CutRecord {
 
     private static void checkOnlyLowers(Ledger ledger, SiteRecord record) {
         if (!record.hasBudget()
-                || Budgets.effectiveKbps(record.getBudget()) >= ledger.loadKbps()
+                || !LinkCheck.treeOf(ledger, record.getBudget()).equals(ledger.tree())
+                || ledger.fits(record.getBudget())
                 || record.hasOwner()
                 || record.getThroughSeq() != 0
                 || record.getConfigVersion() != 0

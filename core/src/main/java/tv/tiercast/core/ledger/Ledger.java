@@ -1,9 +1,11 @@
 package tv.tiercast.core.ledger;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.ForcedRaise;
@@ -49,6 +51,12 @@ public final class Ledger {
     private ForcedRaises forcedRaises = new ForcedRaises();
     private int unusedSum;
 
+    /** Null at a site without a tree of links. */
+    private @Nullable LinkLoads linkLoads;
+
+    /** By slot, at a site with one. */
+    private int[] lastLinks = IntArrays.EMPTY_ARRAY;
+
     /** An empty ledger at version 0, with a budget of nothing. */
     public Ledger(int site) {
         this(site, 0);
@@ -69,7 +77,10 @@ public final class Ledger {
         version = original.version;
         planVersion = original.planVersion;
         stamp = original.stamp;
-        setBudget(original.budget);
+        budget = original.budget;
+        budgetKbps = original.budgetKbps;
+        linkLoads = original.linkLoads == null ? null : original.linkLoads.copy();
+        lastLinks = linkLoads == null ? lastLinks : original.lastLinks.clone();
         owner = original.owner;
         throughSeq = original.throughSeq;
         configVersion = original.configVersion;
@@ -114,6 +125,7 @@ public final class Ledger {
                     snapshot.getNumber(i),
                     snapshot.getRequestKey(i));
             ledger.members.tickets.read(snapshot, i);
+            ledger.enterLinks(i);
         }
         for (ForcedRaise raise : snapshot.getForcedRaisesList()) {
             if (ledger.contains(raise.getViewer())) {
@@ -121,6 +133,7 @@ public final class Ledger {
             }
         }
         RecordCheck.checkLoad(ledger.site, ledger.version, ledger.loadKbps(), ledger.budgetKbps);
+        LinkCheck.checkLoads(ledger);
         return ledger;
     }
 
@@ -239,6 +252,35 @@ public final class Ledger {
     /** What the groups cost; see {@link Charges}. */
     public long loadKbps() {
         return groups.loadKbps();
+    }
+
+    public LinkTree tree() {
+        return linkLoads == null ? LinkTree.NONE : linkLoads.tree();
+    }
+
+    /** What a link of the {@link #tree} carries. */
+    public long loadKbps(int link) {
+        return linkLoads == null || link == LinkTree.UPLINK ? loadKbps() : linkLoads.loadKbps(link);
+    }
+
+    /** Whether no link carries more than a budget with the same tree allows. */
+    public boolean fits(Budget other) {
+        return loadKbps() <= Budgets.effectiveKbps(other) && (linkLoads == null || linkLoads.firstOver(other) == NONE);
+    }
+
+    /** The last link on the way to a viewer, by its {@link #port}. */
+    public int link(int slot) {
+        return linkLoads == null ? LinkTree.UPLINK : lastLinks[slot];
+    }
+
+    /** Loads to which more can be added, until the ledger next changes. Null at a site without a tree. */
+    public @Nullable LinkLoads previewLinks() {
+        return linkLoads == null ? null : linkLoads.preview(0);
+    }
+
+    @Nullable
+    LinkLoads linkLoads() {
+        return linkLoads;
     }
 
     /** Epoch 0 until an agent has claimed the site. */
@@ -434,7 +476,9 @@ public final class Ledger {
     void move(int slot, int kbps, long address, int source, Reason reason, boolean rationed) {
         int traits = Members.traits(
                 rank(slot), reason.getNumber(), rationed || Members.isForBudget(reason.getNumber()), deviceIndex(slot));
+        countOnLinks(slot, -1);
         members.place(slot, channel(slot), kbps, address, source, traits, version, requestKey(slot));
+        countOnLinks(slot, 1);
         forcedRaises.set(viewer(slot), 0);
     }
 
@@ -489,17 +533,25 @@ public final class Ledger {
     private void setTicket(long viewer, TicketTerm term) {
         int slot = slotOf(viewer);
         if (slot != NONE) {
+            countOnLinks(slot, -1);
             members.tickets.set(slot, term);
+            enterLinks(slot);
         }
     }
 
     private void applyChange(Change change, long wallMs) {
         int slot = slotOf(change.getViewer());
         forcedRaises.set(change.getViewer(), change.getGone() ? 0 : change.getReturnsToKbps());
+        if (slot != NONE) {
+            countOnLinks(slot, -1);
+        }
         if (change.getGone()) {
             departures.onGone(change, wallMs);
             if (slot != NONE) {
                 members.remove(slot);
+                if (linkLoads != null) {
+                    lastLinks[slot] = lastLinks[size()];
+                }
             }
             return;
         }
@@ -507,8 +559,9 @@ public final class Ledger {
         int rank = requested ? Priorities.rank(change.getPriority()) : rank(slot);
         int device = requested ? intern(change.getDevice()) : deviceIndex(slot);
         long requestKey = requested ? change.getRequestKey() : requestKey(slot);
+        slot = slot == NONE ? members.add(change.getViewer()) : slot;
         members.place(
-                slot == NONE ? members.add(change.getViewer()) : slot,
+                slot,
                 change.getChannel(),
                 change.getKbps(),
                 change.getAddress(),
@@ -521,7 +574,25 @@ public final class Ledger {
                 version,
                 requestKey);
         if (requested) {
-            setTicket(change.getViewer(), change.getTicket());
+            members.tickets.set(slot, change.getTicket());
+            enterLinks(slot);
+        } else {
+            countOnLinks(slot, 1);
+        }
+    }
+
+    /** Finds a viewer's place in the tree by its port, and counts it there. */
+    private void enterLinks(int slot) {
+        if (linkLoads != null) {
+            lastLinks = IntArrays.grow(lastLinks, slot + 1);
+            lastLinks[slot] = linkLoads.tree().linkOf(port(slot));
+            countOnLinks(slot, 1);
+        }
+    }
+
+    private void countOnLinks(int slot, int step) {
+        if (linkLoads != null) {
+            linkLoads.count(lastLinks[slot], channel(slot), kbps(slot), step);
         }
     }
 
@@ -529,6 +600,17 @@ public final class Ledger {
         budget = next;
         budgetKbps = Budgets.effectiveKbps(next);
         groups.charge(next.getTiers());
+        LinkTree tree = LinkCheck.treeOf(this, next);
+        if (tree.isEmpty()) {
+            linkLoads = null;
+        } else if (linkLoads == null
+                || !tree.equals(tree())
+                || !linkLoads.charges().equals(groups.charges())) {
+            linkLoads = new LinkLoads(tree, groups.charges());
+            for (int slot = 0; slot < size(); slot++) {
+                enterLinks(slot);
+            }
+        }
     }
 
     private int intern(String device) {

@@ -29,6 +29,9 @@ final class RecordCheck {
             preview.add(record, slots);
             checkLoad(ledger.site(), record.getVersion(), preview.loadKbps(), budgetKbps);
         }
+        if (ledger.linkLoads() != null || record.getBudget().getLinksCount() > 0) {
+            LinkCheck.check(ledger, List.of(record));
+        }
     }
 
     static void check(Ledger ledger, List<SiteRecord> records) {
@@ -42,6 +45,7 @@ final class RecordCheck {
             budgetKbps = record.hasBudget() ? Budgets.effectiveKbps(record.getBudget()) : budgetKbps;
             checkLoad(ledger.site(), version, preview.loadKbps(), budgetKbps);
         }
+        LinkCheck.check(ledger, records);
     }
 
     static void checkColumns(SiteSnapshot snapshot) {

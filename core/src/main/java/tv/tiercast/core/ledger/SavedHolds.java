@@ -81,6 +81,7 @@ public final class SavedHolds {
                 .setPriority(refusal.getPriority())
                 .setKbps(refusal.getNeededKbps())
                 .setDevice(refusal.getDevice())
+                .setLastLink(refusal.getLastLink())
                 .setAtMs(atMs)
                 .build());
     }

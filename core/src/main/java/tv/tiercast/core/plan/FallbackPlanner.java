@@ -15,6 +15,7 @@ import tv.tiercast.core.plan.solve.Census;
 import tv.tiercast.core.plan.solve.MenuCache;
 import tv.tiercast.core.plan.solve.MenuSearch;
 import tv.tiercast.core.plan.solve.Preference;
+import tv.tiercast.core.plan.tree.TreeCut;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.CohortRules;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -52,18 +53,20 @@ public final class FallbackPlanner {
      * The record that fits the table to the budget.
      *
      * @param lineup the one under which the table was planned
-     * @param budget below the table's load
+     * @param budget below the table's load, on any of its links
      */
     public static SiteRecord plan(Ledger table, Lineup lineup, Budget budget) {
         Lineup planned = lineup.under(table.budget());
         Budget fitted = Reserves.of(planned).cut(table, budget);
         Lineup left = fitted.equals(budget) ? planned : lineup.under(fitted);
-        return SiteRecord.newBuilder()
+        SiteRecord.Builder record = SiteRecord.newBuilder()
                 .setSite(table.site())
                 .setVersion(table.version() + 1)
-                .setBudget(fitted)
-                .setCohorts(new FallbackPlanner(table, left).fit(Budgets.effectiveKbps(budget)))
-                .build();
+                .setBudget(fitted);
+        return table.tree().isEmpty()
+                ? record.setCohorts(new FallbackPlanner(table, left).fit(Budgets.effectiveKbps(budget)))
+                        .build()
+                : record.addAllChanges(TreeCut.moves(table, left, fitted)).build();
     }
 
     /** Whether the table can have been planned under this lineup. A cluster that has lost a catalog may use its number again. */

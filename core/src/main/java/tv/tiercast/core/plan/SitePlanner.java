@@ -23,6 +23,8 @@ import tv.tiercast.core.plan.ration.AmplePlan;
 import tv.tiercast.core.plan.ration.OfferBar;
 import tv.tiercast.core.plan.ration.Rationing;
 import tv.tiercast.core.plan.ration.SiteSurvey;
+import tv.tiercast.core.plan.tree.TreeRationing;
+import tv.tiercast.core.plan.tree.TreeSurvey;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
@@ -82,6 +84,7 @@ public final class SitePlanner {
     private @Nullable SiteHolds holds;
     private @Nullable SiteSurvey survey;
 
+    private @Nullable TreeSurvey treeSurvey;
     private @Nullable CohortRoster roster;
     private boolean wasFresh;
 
@@ -118,7 +121,7 @@ public final class SitePlanner {
 
         boolean fresh = measurements.isFresh(ledger.owner().getClockId(), siteNowMs);
 
-        holds.observe(ledger, budgetKbps, siteNowMs, fresh);
+        holds.observe(ledger, budget, budgetKbps, siteNowMs, fresh);
         Work work = given;
         if (budget.hasTiers()) {
             Budget fitted = Reserves.of(lineup).fit(ledger, budget, given.requests(), holds.raisingCapKbps(0));
@@ -130,10 +133,13 @@ public final class SitePlanner {
         measurements.expireRequests(siteNowMs);
         LongList listed = measurements.takeChanges(ledger.size());
         LongList changed = asExpected && fresh == wasFresh && !work.upsets(ledger, lineup) ? listed : null;
+        treeSurvey = changed == null || work.budget() != null ? null : treeSurvey;
         wasFresh = fresh;
         boolean marked = holds.wasScarce() || (wasTight && changed != null);
 
-        holds.expect(ledger, work.requests());
+        if (budget.getLinksCount() == 0) {
+            holds.expect(ledger, work.requests());
+        }
         BarredRises barred = new BarredRises(holds.visitedChannels(ledger));
         CohortRoster roster = rosterFor(lineup);
         roster.noteChanges(ledger, changed);
@@ -142,6 +148,7 @@ public final class SitePlanner {
         Decision decision = decide(now, holds);
         while (decision == null) {
             survey = null;
+            treeSurvey = null;
             now = now.with(measurements.takeChanges(ledger.size()));
             decision = decide(now, holds);
         }
@@ -165,11 +172,12 @@ public final class SitePlanner {
             measurements.onPlanned(ledger, record);
             measurements.onSettled(ledger, record, done.requests());
         }
-        if (survey == null) {
+        if (survey == null && treeSurvey == null) {
             roster.forgetSmallChannels();
         }
         long planVersion = silent ? ledger.planVersion() : ledger.planVersionAfter(record);
         expected = new Basis(planVersion, draft.loadKbps(), draft.size(), budgetKbps, lineup.version());
+        treeSurvey = work.budget() == null ? treeSurvey : null; // the ledger will have a tree of its own
         lastRiders = decision.riders();
         mayResume = !silent;
         mayReserve = !silent && budget.hasTiers() && !Reserves.of(lineup).areComplete();
@@ -191,7 +199,7 @@ public final class SitePlanner {
     public SiteRecord.Builder cut(Ledger ledger, SiteRecord planned, Budget budget, long siteNowMs) {
         SiteHolds holds = holdsFor(ledger, false);
 
-        holds.observe(ledger, Budgets.effectiveKbps(budget), siteNowMs, false);
+        holds.observe(ledger, budget, Budgets.effectiveKbps(budget), siteNowMs, false);
         holds.noteCut();
         expected = null;
         SiteRecord.Builder record = planned.toBuilder();
@@ -234,6 +242,10 @@ public final class SitePlanner {
         Draft draft = now.draft();
         boolean cut = draft.loadKbps() > holds.budgetKbps();
         noteChanges(draft, holds, now.changed);
+        Budget budget = now.work.budget() == null ? ledger.budget() : now.work.budget();
+        if (budget.getLinksCount() > 0) {
+            return decideOnTree(now, draft, holds, budget);
+        }
         if (cut || now.work.upsets(ledger, now.lineup)) {
             return refit(now, draft, holds, cut);
         }
@@ -267,6 +279,28 @@ public final class SitePlanner {
     /** A cut, an opening or a new lineup: everyone is placed anew, and requests wait. */
     private @Nullable Decision refit(Occasion now, Draft draft, SiteHolds holds, boolean cut) {
 
+        repair(now, draft, holds);
+        Rationing rationing = rationing(now, draft, holds);
+        rationing.settle(cut);
+        if (draft.hasNewLineup() || !(cut || holds.wasScarce())) {
+            rationing.raiseAll();
+        }
+        return rationing.finish(0);
+    }
+
+    /** A record that fits, resumes or raises takes no request. */
+    private @Nullable Decision decideOnTree(Occasion now, Draft draft, SiteHolds holds, Budget budget) {
+        survey = null;
+        repair(now, draft, holds);
+        treeSurvey = treeSurvey == null || shortcuts == Shortcuts.NONE ? new TreeSurvey(draft, budget) : treeSurvey;
+        TreeRationing rationing = new TreeRationing(draft, treeSurvey, holds);
+        boolean refits = rationing.settle() && (now.work.budget() != null || now.work.upsets(now.ledger, now.lineup));
+        boolean moves = (refits && !draft.hasNewLineup()) || rationing.offerIfDue(draft.hasNewLineup());
+        boolean idle = !moves && now.work.budget() == null && !draft.hasNewLineup();
+        return rationing.finish(idle ? rationing.admit(now.work.requests(), now.work.frugal()) : 0);
+    }
+
+    private static void repair(Occasion now, Draft draft, SiteHolds holds) {
         UnheardCut opening = now.work.opening();
         if (opening != null && opening.getCutKbps() < opening.getLoadKbps()) {
             holds.followFallback(opening);
@@ -275,12 +309,6 @@ public final class SitePlanner {
         if (draft.hasNewLineup() || opening != null) {
             DraftRepairs.followLineup(draft);
         }
-        Rationing rationing = rationing(now, draft, holds);
-        rationing.settle(cut);
-        if (draft.hasNewLineup() || !(cut || holds.wasScarce())) {
-            rationing.raiseAll();
-        }
-        return rationing.finish(0);
     }
 
     /** Nobody waits for uplink, so the order of requests does not matter, and one record takes many. */
@@ -349,6 +377,9 @@ public final class SitePlanner {
         survey = changed == null ? null : survey;
         for (int i = 0; changed != null && survey != null && i < changed.size(); i++) {
             survey.noteChange(draft.ledger, changed.getLong(i));
+        }
+        for (int i = 0; changed != null && treeSurvey != null && i < changed.size(); i++) {
+            treeSurvey.noteChange(draft.ledger, changed.getLong(i));
         }
         holds.followLinks(draft, changed);
     }

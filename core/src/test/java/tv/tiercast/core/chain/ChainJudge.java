@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tv.tiercast.core.chain.ModelViewer.Request;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.chain.BrokenRule;
@@ -75,12 +75,12 @@ final class ChainJudge {
     private final Set<Long> delivered = new HashSet<>();
     private final Set<Long> durable = new HashSet<>();
     private final Set<Contents> fallbacks = new HashSet<>();
-    private final IdentityHashMap<Install, Long> sentUnder = new IdentityHashMap<>();
+    private final IdentityHashMap<Install, Map<String, Long>> sentUnder = new IdentityHashMap<>();
     private final Set<Long> refused = new HashSet<>();
     private final Set<Long> carriedOut = new HashSet<>();
     private final Set<Long> savedRevisions = new HashSet<>();
     private long inForceRevision;
-    private long inForceKbps = Long.MAX_VALUE;
+    private Map<String, Long> inForce = Map.of();
 
     /** The forwarder has restarted, and no owner has yet ended its doubt. */
     private boolean restarted = true;
@@ -119,7 +119,9 @@ final class ChainJudge {
                     : last(install).getVersion();
             require(stored.contains(version), "installed before it was stored", version);
         }
-        sentUnder.put(install, agent.reading.orElse(Long.MAX_VALUE));
+        Map<String, Long> readings = new HashMap<>(agent.linkReadings);
+        readings.put("", agent.reading.orElse(Long.MAX_VALUE));
+        sentUnder.put(install, readings);
     }
 
     void onAppended(SiteAppend append, SiteReceipt receipt, long beforeVersion, List<ChainStep> passed) {
@@ -141,7 +143,7 @@ final class ChainJudge {
         for (Chain.Entry entry : chain.entries()) {
             require(
                     entry.version() <= beforeVersion
-                            || entry.loadKbps() <= site.shard.declaredKbps
+                            || isWithin(entry.loads(), site.shard.declaredByLink)
                             || isCut(chain.at(parent), chain.at(entry.version()))
                             || (entry.step().hasOpening()
                                     && isCut(loggedBefore.get(entry.version()), chain.at(entry.version()))),
@@ -158,7 +160,7 @@ final class ChainJudge {
             count(Case.IN_FORCE, true);
             require(savedRevisions.contains(revision), "in force, but never saved", revision);
             inForceRevision = revision;
-            inForceKbps = site.shard.declaredKbps;
+            inForce = Map.copyOf(site.shard.declaredByLink);
         }
     }
 
@@ -276,12 +278,15 @@ final class ChainJudge {
 
     private void judgeBudget(Install install, Ledger before, Ledger after) {
         require(
-                after.loadKbps() <= sentUnder.get(install) || isCut(before, after),
+                isWithin(LinkKbps.carriedBy(after), sentUnder.get(install)) || isCut(before, after),
                 "installed above the link's reading",
                 after.version());
         boolean superseded = after.budget().getRevision() > inForceRevision;
         boolean replaced = after.owner().getEpoch() < site.shard.base().owner().getEpoch();
-        require(superseded || replaced || after.loadKbps() <= inForceKbps, "above a budget in force", after.version());
+        require(
+                superseded || replaced || isWithin(LinkKbps.carriedBy(after), inForce),
+                "above a budget in force",
+                after.version());
         Lineup catalog = site.catalogs.get(after.configVersion()).under(after.budget());
         for (Ladder ladder : catalog.ladders()) {
             long groups = Contents.of(after).places.values().stream()
@@ -362,7 +367,8 @@ final class ChainJudge {
         Ledger ledger = new Ledger(before);
         for (SiteRecord record : install.getRecordsList()) {
             Map<Long, Place> earlier = Contents.of(ledger).places;
-            boolean cuts = record.hasBudget() && Budgets.effectiveKbps(record.getBudget()) < ledger.loadKbps();
+            boolean cuts =
+                    record.hasBudget() && LinkKbps.carriedBy(ledger).isAbove(LinkKbps.allowedBy(record.getBudget()));
             count(record.getEarly() ? Case.EARLY_CUT : Case.STORED_CUT, cuts);
             ledger.applyInstalled(List.of(record));
             boolean fresh = record.hasOldestMeasurementMs()
@@ -396,10 +402,14 @@ final class ChainJudge {
         }
     }
 
-    /** Whether the load has fallen, with nobody new, nobody on another channel and nobody higher. */
+    private static boolean isWithin(LinkKbps loads, Map<String, Long> limitsKbps) {
+        return limitsKbps.entrySet().stream().allMatch(limit -> loads.kbps(limit.getKey()) <= limit.getValue());
+    }
+
+    /** Whether a link's load has fallen, with nobody new, nobody on another channel and nobody higher. */
     private static boolean isCut(Ledger before, Ledger after) {
         Map<Long, Place> earlier = Contents.of(before).places;
-        return after.loadKbps() < before.loadKbps()
+        return LinkKbps.carriedBy(before).isAbove(LinkKbps.carriedBy(after))
                 && Contents.of(after).places.entrySet().stream().allMatch(now -> {
                     Place was = earlier.get(now.getKey());
                     return was != null && was.channel == now.getValue().channel && was.kbps >= now.getValue().kbps;

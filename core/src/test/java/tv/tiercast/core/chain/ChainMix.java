@@ -10,7 +10,9 @@ enum ChainMix {
     /** Three agents that replace each other, while the replaced go on. */
     RIVALS(3, Trouble.FALSE_SUSPICION, Trouble.AGENT_PAUSED, Trouble.CUT_OFF, Trouble.FORWARDER_RESTARTS),
     DISKS(2, Trouble.FORWARDER_RESTARTS, Trouble.DISK_FAILS, Trouble.AGENT_DIES, Trouble.DISK_STALLS),
-    SLOW(2, Trouble.SLOW_PATH, Trouble.OLD_REPORTS, Trouble.FORWARDER_LAGS, Trouble.LOSSY_PATH);
+    SLOW(2, Trouble.SLOW_PATH, Trouble.OLD_REPORTS, Trouble.FORWARDER_LAGS, Trouble.LOSSY_PATH),
+    /** Two branches below the uplink, with readings and declarations of their own. */
+    TREE(2, Trouble.values());
 
     /** Each ends by itself. */
     enum Trouble {

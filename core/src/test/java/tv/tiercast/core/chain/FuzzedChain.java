@@ -3,6 +3,7 @@ package tv.tiercast.core.chain;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
@@ -31,6 +32,10 @@ final class FuzzedChain {
 
         site.refusesEarlierRequests = random.nextBoolean();
         site.forwarder.runsOldRelease = seed % 4 == 0;
+        if (mix == ChainMix.TREE) {
+            site.namesPorts = true;
+            site.configureLinks(ModelShard.UPLINK_KBPS);
+        }
         troubleOdds = 4 + random.nextInt(30);
         for (int count = 2 + random.nextInt(7); count > 0; count--) {
             site.addViewer(DEVICES[random.nextInt(DEVICES.length)], Priority.forNumber(1 + random.nextInt(4)));
@@ -63,6 +68,8 @@ final class FuzzedChain {
             site.ask(viewer, random.nextInt(6) == 0 ? 0 : 1 + random.nextInt(CHANNELS));
         } else if (kind < 13) {
             viewer.link = random.nextBoolean() ? ModelSite.FAST : LinkState.of(random.nextInt(300, 9_000), 0);
+        } else if (kind < 18 && mix == ChainMix.TREE && random.nextBoolean()) {
+            limitBranch(ModelSite.BRANCHES.get(random.nextInt(2)), kind >= 16 && site.shard.hasQuorum);
         } else if (kind < 16) {
             site.readLink(budgetKbps());
         } else if (kind < 18 && site.shard.hasQuorum) {
@@ -73,8 +80,20 @@ final class FuzzedChain {
         }
     }
 
+    private void limitBranch(String link, boolean declared) {
+        long kbps = budgetKbps(LinkKbps.carriedBy(site.forwarder.delivered()).kbps(link));
+        if (declared) {
+            site.shard.declare(link, kbps);
+        } else {
+            site.readLink(link, kbps);
+        }
+    }
+
     private long budgetKbps() {
-        long loadKbps = site.forwarder.delivered().loadKbps();
+        return budgetKbps(site.forwarder.delivered().loadKbps());
+    }
+
+    private long budgetKbps(long loadKbps) {
         return switch (random.nextInt(4)) {
             case 0 -> random.nextLong(loadKbps + 1);
             case 1 -> loadKbps + random.nextLong(3_000);
@@ -139,6 +158,9 @@ final class FuzzedChain {
     /** One tier gets another rate, and the site perhaps another uplink. */
     private void changeCatalog() {
         site.uplinkKbps = budgetKbps();
+        if (mix == ChainMix.TREE) {
+            site.configureLinks(Math.max(1, budgetKbps()));
+        }
         site.configure(network -> {
             var channel = network.getChannelsBuilder(random.nextInt(CHANNELS));
             var tier = channel.getTiersBuilder(random.nextInt(channel.getTiersCount()));
@@ -179,6 +201,13 @@ final class FuzzedChain {
         site.configure(network -> {});
         site.readLink(ModelShard.UPLINK_KBPS);
         site.shard.declare(ModelShard.UPLINK_KBPS);
+        if (mix == ChainMix.TREE) {
+            site.configureLinks(ModelShard.UPLINK_KBPS);
+            for (String link : ModelSite.BRANCHES) {
+                site.readLink(link, ModelShard.UPLINK_KBPS);
+                site.shard.declare(link, ModelShard.UPLINK_KBPS);
+            }
+        }
         site.time.run(10_000);
         for (ModelViewer viewer : site.viewers) {
             if (viewer.pending != null) {

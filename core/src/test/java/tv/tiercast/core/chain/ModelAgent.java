@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import tv.tiercast.core.chain.SiteSteward.Role;
+import tv.tiercast.core.chain.SiteWorld.Carriage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.chain.SiteAppend;
@@ -48,6 +50,7 @@ final class ModelAgent implements SiteWorld {
     long pausedSinceMs = Long.MAX_VALUE;
     long echoedMs = Long.MIN_VALUE / 2;
     OptionalLong reading = OptionalLong.empty();
+    Map<String, Long> linkReadings = Map.of();
     SiteTiers found;
     int openings;
 
@@ -159,11 +162,13 @@ final class ModelAgent implements SiteWorld {
     }
 
     void onReading(OptionalLong kbps) {
+        Map<String, Long> below = site.linkReadings;
         if (linked) {
             forwarderEvents.add(
                     1,
                     () -> handle(() -> {
                         reading = kbps;
+                        linkReadings = below;
                         knowsReading = true;
                     }));
         }
@@ -297,7 +302,14 @@ final class ModelAgent implements SiteWorld {
 
     @Override
     public Budget withReading(Budget budget, boolean confirmedOnly) {
-        return knowsReading ? Budgets.withLinkShare(Budgets.withLink(budget, reading), site.readingShare) : budget;
+        if (!knowsReading) {
+            return budget;
+        }
+        return LinkBudgets.changed(
+                Budgets.withLinkShare(Budgets.withLink(budget, reading), site.readingShare),
+                (link, own) -> linkReadings.containsKey(link.getName())
+                        ? Budgets.withLink(own, OptionalLong.of(linkReadings.get(link.getName())))
+                        : own);
     }
 
     @Override

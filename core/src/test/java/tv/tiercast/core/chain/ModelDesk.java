@@ -5,6 +5,7 @@ import java.util.List;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /** An agent's queue of requests, which gives every final answer that the rules allow. */
@@ -73,6 +74,12 @@ final class ModelDesk {
                     .setDevice(viewer.device)
                     .setLink(viewer.link)
                     .build();
+            if (site.namesPorts) {
+                String port = (viewer.id % 2 == 1 ? "east/" : "west/") + viewer.id;
+                message = message.toBuilder()
+                        .setTicket(TicketTerm.newBuilder().setPort(port))
+                        .build();
+            }
             queue.add(new Queued(request, message));
         }
     }

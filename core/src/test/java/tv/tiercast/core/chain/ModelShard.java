@@ -3,7 +3,9 @@ package tv.tiercast.core.chain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.BrokenRule;
@@ -27,7 +29,8 @@ final class ModelShard {
     ChainKeeper keeper = new ChainKeeper(new Ledger(ModelSite.ID));
     Consumer<SiteAppend> beforeAppend = append -> {};
     boolean hasQuorum = true;
-    long declaredKbps = Long.MAX_VALUE;
+
+    final Map<String, Long> declaredByLink = new HashMap<>();
     private long sequence;
 
     ModelShard(ModelSite site) {
@@ -44,14 +47,18 @@ final class ModelShard {
 
     /** Returns the revision. */
     long declare(long kbps) {
+        return declare("", kbps);
+    }
+
+    long declare(String link, long kbps) {
         Declaration declaration = Declaration.newBuilder()
                 .setSource("noc")
                 .setSequence(++sequence)
                 .setKbps(kbps)
                 .build();
-        Declared declared = keeper.revise(last -> last.declare(declaration));
-        declaredKbps = kbps;
-        site.time.tell("declared", kbps, "as revision", declared.revision());
+        Declared declared = keeper.revise(last -> last.declare(link, declaration));
+        declaredByLink.put(link, kbps);
+        site.time.tell("declared", link, kbps, "as revision", declared.revision());
         announce();
         return declared.revision();
     }

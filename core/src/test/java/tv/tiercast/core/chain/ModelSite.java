@@ -15,6 +15,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Priority;
@@ -22,6 +23,7 @@ import tv.tiercast.protocol.ledger.Priority;
 /** One site with its viewers, agents, forwarder and shard, on simulated time. A {@link ChainJudge} sees all that happens. */
 final class ModelSite {
     static final int ID = 7;
+    static final List<String> BRANCHES = List.of("east", "west");
     static final int FAST = LinkState.of(LinkState.NO_CEILING, 0);
 
     /** Mistakes of an agent around the rules, which show that the judge can find something. */
@@ -47,6 +49,12 @@ final class ModelSite {
     Lineup catalog;
     long uplinkKbps = ModelShard.UPLINK_KBPS;
     OptionalLong reading = OptionalLong.empty();
+    List<LinkConfig> links = List.of();
+    boolean namesPorts;
+
+    /** By the names of links below the uplink. */
+    Map<String, Long> linkReadings = Map.of();
+
     double tvShare = 1;
 
     /** The part of the whole link that the reading is; 0 if the monitor does not say. */
@@ -81,6 +89,7 @@ final class ModelSite {
         SiteConfig entry = SiteConfig.newBuilder()
                 .setUplinkKbps(uplinkKbps)
                 .setTvShare(tvShare)
+                .addAllLinks(links)
                 .build();
         return new SiteTerms.Wanted(
                 catalog,
@@ -94,6 +103,18 @@ final class ModelSite {
         NetworkConfig.Builder network = catalog.config().toBuilder().setVersion(catalog.version() + 1);
         change.accept(network);
         catalog = Lineup.of(network.build());
+    }
+
+    /** The next version has the branches east and west, which have the viewers with odd and even numbers. */
+    void configureLinks(long kbps) {
+        links = BRANCHES.stream()
+                .map(name -> LinkConfig.newBuilder()
+                        .setName(name)
+                        .setKbps(kbps)
+                        .setTvShare(1)
+                        .build())
+                .toList();
+        configure(network -> {});
     }
 
     long wallMs() {
@@ -143,6 +164,13 @@ final class ModelSite {
     void readLink(long kbps) {
         time.tell("the link reads", kbps);
         reading = OptionalLong.of(kbps);
+        agents.forEach(agent -> agent.onReading(reading));
+    }
+
+    void readLink(String link, long kbps) {
+        time.tell("link", link, "reads", kbps);
+        linkReadings = new HashMap<>(linkReadings);
+        linkReadings.put(link, kbps);
         agents.forEach(agent -> agent.onReading(reading));
     }
 

@@ -8,14 +8,16 @@ import com.google.ortools.sat.CpSolverStatus;
 import com.google.ortools.sat.LinearExpr;
 import com.google.ortools.sat.LinearExprBuilder;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.IntFunction;
 import tv.tiercast.core.lineup.Ladder;
 
 /**
- * The decision as an integer program for CP-SAT, sharing no code with the planner: one variable for each tier carried,
+ * The decision as an integer program for CP-SAT, sharing no code with the planner: one variable for each tier on each link,
  * and one for each kind of viewer on each of its options or on the slate.
  */
 final class ExactSolver {
@@ -28,29 +30,43 @@ final class ExactSolver {
     private final CpModel model = new CpModel();
     private final LinearExprBuilder[] objectives = new LinearExprBuilder[LOAD + 1];
     private final Judge judge;
-    private final Map<Offline.Viewer, List<Place>> places = new LinkedHashMap<>();
+    private final Map<Integer, List<Place>> places = new LinkedHashMap<>();
     private final CpSolver solver = new CpSolver();
 
     private record Place(int kbps, BoolVar taken) {}
 
     ExactSolver(Judge judge, long budgetKbps) {
+        this(judge, new long[] {budgetKbps}, viewer -> List.of(0));
+    }
+
+    /** {@code ways} gives the links that each viewer is behind. The uplink is link 0. */
+    ExactSolver(Judge judge, long[] budgetsKbps, IntFunction<List<Integer>> ways) {
         Loader.loadNativeLibraries();
         this.judge = judge;
         solver.getParameters().setNumWorkers(1).setLinearizationLevel(2);
         for (int level = 0; level <= LOAD; level++) {
             objectives[level] = LinearExpr.newBuilder();
         }
-        Map<Offline.Viewer, List<Integer>> kinds = new LinkedHashMap<>();
+        Map<List<?>, List<Integer>> kinds = new LinkedHashMap<>();
         for (int viewer = 0; viewer < judge.audience().size(); viewer++) {
-            kinds.computeIfAbsent(judge.audience().get(viewer), kind -> new ArrayList<>())
+            kinds.computeIfAbsent(List.of(judge.audience().get(viewer), ways.apply(viewer)), kind -> new ArrayList<>())
                     .add(viewer);
         }
-        Map<Integer, BoolVar[]> carried = new TreeMap<>();
-        kinds.forEach((kind, viewers) -> {
-            BoolVar[] tiers = carried.computeIfAbsent(kind.channel(), channel -> carry(judge.ladder(viewers.get(0))));
-            places.put(kind, seat(viewers.get(0), viewers.size(), tiers));
-        });
-        model.addLessOrEqual(objectives[LOAD], budgetKbps);
+        LinearExprBuilder[] loads = new LinearExprBuilder[budgetsKbps.length];
+        Arrays.setAll(loads, link -> link == 0 ? objectives[LOAD] : LinearExpr.newBuilder());
+        Map<List<Integer>, BoolVar[]> carried = new HashMap<>();
+        for (List<Integer> viewers : kinds.values()) {
+            Ladder ladder = judge.ladder(viewers.get(0));
+            List<BoolVar[]> way = ways.apply(viewers.get(0)).stream()
+                    .map(link ->
+                            carried.computeIfAbsent(List.of(link, ladder.number()), feed -> carry(ladder, loads[link])))
+                    .toList();
+            List<Place> choices = seat(viewers.get(0), viewers.size(), way);
+            viewers.forEach(viewer -> places.put(viewer, choices));
+        }
+        for (int link = 0; link < loads.length; link++) {
+            model.addLessOrEqual(loads[link], budgetsKbps[link]);
+        }
     }
 
     /** Minimises one objective, and holds it there for later calls. */
@@ -68,32 +84,34 @@ final class ExactSolver {
     }
 
     int kbps(int viewer) {
-        return places.get(judge.audience().get(viewer)).stream()
+        return places.get(viewer).stream()
                 .filter(place -> solver.booleanValue(place.taken()))
                 .findFirst()
                 .orElseThrow()
                 .kbps();
     }
 
-    private BoolVar[] carry(Ladder ladder) {
+    private BoolVar[] carry(Ladder ladder, LinearExprBuilder load) {
         BoolVar[] tiers = new BoolVar[ladder.size()];
         for (int tier = 0; tier < tiers.length; tier++) {
             tiers[tier] = model.newBoolVar("");
-            objectives[LOAD].addTerm(tiers[tier], ladder.kbps(tier));
+            load.addTerm(tiers[tier], ladder.kbps(tier));
         }
         model.addLessOrEqual(LinearExpr.sum(tiers), judge.lineup().maxGroups());
         return tiers;
     }
 
-    private List<Place> seat(int viewer, int count, BoolVar[] carried) {
+    private List<Place> seat(int viewer, int count, List<BoolVar[]> way) {
         List<Place> choices = new ArrayList<>();
-        for (int tier = Judge.PARKED; tier < carried.length; tier++) {
+        for (int tier = Judge.PARKED; tier < way.get(0).length; tier++) {
             if (tier == Judge.PARKED || judge.isOption(viewer, tier)) {
                 BoolVar taken = model.newBoolVar("");
                 if (tier == Judge.PARKED) {
                     objectives[judge.rank(viewer)].addTerm(taken, count);
                 } else {
-                    model.addImplication(taken, carried[tier]);
+                    for (BoolVar[] carried : way) {
+                        model.addImplication(taken, carried[tier]);
+                    }
                 }
                 long penalty = (long) Math.ceil(Math.pow(judge.shortfall(viewer, tier), 2) / UNIT);
                 objectives[4 + judge.rank(viewer)].addTerm(taken, count * penalty);

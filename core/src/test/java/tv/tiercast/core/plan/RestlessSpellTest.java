@@ -32,7 +32,7 @@ class RestlessSpellTest {
     private void zapAndReview(boolean bindsAfterwards) {
         site.run(5_000);
         site.tune(1, 1, "tv", BASIC);
-        holds.observe(site.ledger, 1_000, site.nowMs, true);
+        holds.observe(site.ledger, site.ledger.budget(), 1_000, site.nowMs, true);
         holds.startReview(site.ledger, true);
         Draft draft = new Draft(
                 site.ledger,

@@ -312,7 +312,7 @@ final class Fanout implements Holdings {
     /** First ends those whose room on a port the table now needs. */
     private void grant(List<Handoff> wanted, LongList changed, long nowUs) {
         PortLoads ports = new PortLoads(portRates, ledger, handoffs);
-        for (Handoff handoff : portRates.isEmpty() ? List.<Handoff>of() : handoffs.all()) {
+        for (Handoff handoff : ports.hasLimits() ? handoffs.all() : List.<Handoff>of()) {
             if (ports.evict(handoff)) {
                 end(handoff, changed);
             }

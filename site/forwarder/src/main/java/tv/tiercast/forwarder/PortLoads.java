@@ -5,11 +5,13 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkLoads;
 import tv.tiercast.core.lineup.PortRates;
 import tv.tiercast.forwarder.Handoffs.Handoff;
 
-/** What the ports with a rate are sent, while one install's handoffs are settled. They are added up only if one has a handoff. */
+/** What the links of a tree and the ports with a rate are sent, while one install's handoffs are settled. Ports are added up only if one has a handoff. */
 final class PortLoads {
     private final class Port {
         final Long2IntOpenHashMap receiversByGroup = new Long2IntOpenHashMap();
@@ -25,6 +27,7 @@ final class PortLoads {
     private final PortRates rates;
     private final Ledger table;
 
+    private final @Nullable LinkLoads links;
     private final Handoffs running;
     private final Map<String, Port> byName = new HashMap<>();
     private final Object2IntOpenHashMap<String> screensByPort = new Object2IntOpenHashMap<>(0);
@@ -34,6 +37,15 @@ final class PortLoads {
         this.table = table;
 
         this.running = running;
+        this.links = table.previewLinks();
+        if (links != null) {
+            running.all().forEach(handoff -> countOnLinks(handoff, 1));
+        }
+    }
+
+    /** Whether anything below the uplink can lack room. */
+    boolean hasLimits() {
+        return links != null || !rates.isEmpty();
     }
 
     /** Counts a handoff that is about to begin, unless one of its viewer's ports has no room for it. Returns whether it did. */
@@ -44,17 +56,30 @@ final class PortLoads {
 
         List<Port> ports = portsOf(wanted);
         ports.forEach(port -> port.count(wanted.group(), 1));
+        countOnLinks(wanted, 1);
         return !evict(wanted);
     }
 
     /** Ceases to count a handoff if one of its viewer's ports is overfull. Returns whether it did. */
     boolean evict(Handoff handoff) {
         List<Port> ports = portsOf(handoff);
-        boolean overfull = ports.stream().anyMatch(port -> port.roomKbps < 0);
+        boolean overfull = ports.stream().anyMatch(port -> port.roomKbps < 0)
+                || (links != null && links.isOverOnTheWayTo(linkOf(handoff), table.budget()));
         if (overfull) {
             ports.forEach(port -> port.count(handoff.group(), -1));
+            countOnLinks(handoff, -1);
         }
         return overfull;
+    }
+
+    private void countOnLinks(Handoff handoff, int step) {
+        if (links != null) {
+            links.count(linkOf(handoff), GroupKey.channel(handoff.group()), GroupKey.kbps(handoff.group()), step);
+        }
+    }
+
+    private int linkOf(Handoff handoff) {
+        return table.link(table.slotOf(handoff.viewer()));
     }
 
     /** Such a line may carry less than its port's rate. Only the agent knows how much, and it fills that with one group for each screen. */

@@ -15,6 +15,8 @@ import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
@@ -135,6 +137,37 @@ class ForwarderTest {
         assertThat(handoffOfViewerOne()).containsExactly(2_500);
         installOnPorts(5, 2, 8, 400, REQUESTED, 7_000);
         assertThat(handoffOfViewerOne()).isEmpty();
+    }
+
+    @Test
+    void aHandoffNeedsRoomOnEveryLinkOfItsWay() {
+        installBehindALink(2, 1, 7, 4_500, REQUESTED, 6_999);
+        installBehindALink(3, 1, 7, 2_500, BUDGET, 6_999);
+        assertThat(handoffOfViewerOne()).isEmpty();
+
+        installBehindALink(4, 1, 7, 4_500, RECOVERY, 7_000);
+        assertThat(handoffOfViewerOne()).containsExactly(2_500);
+        installBehindALink(5, 2, 8, 400, REQUESTED, 7_000);
+        assertThat(handoffOfViewerOne()).isEmpty();
+    }
+
+    /** The viewer's own link is ample, and the one above it has this rate. */
+    private void installBehindALink(long version, long viewer, int channel, int kbps, Reason reason, int linkKbps) {
+        Change.Builder change = place(viewer, channel, kbps, reason).toBuilder();
+        change.getTicketBuilder().setPort("olt/home" + viewer);
+        LinkConfig east = LinkConfig.newBuilder()
+                .setName("east")
+                .setKbps(linkKbps)
+                .setTvShare(1)
+                .build();
+        LinkConfig olt =
+                east.toBuilder().setName("olt").setUnder("east").setKbps(10_000).build();
+        SiteRecord record = record(0, version, 10_000, change.build());
+        agent.install(install(
+                5,
+                record.toBuilder()
+                        .setBudget(LinkBudgets.withLinks(record.getBudget(), List.of(east, olt)))
+                        .build()));
     }
 
     @Test

@@ -7,12 +7,14 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import tv.tiercast.config.field.TierFields;
 import tv.tiercast.config.field.Written;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.Packages;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.ChannelPackage;
 import tv.tiercast.protocol.config.DeviceConfig;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
@@ -72,6 +74,15 @@ public final class NetworkCheck {
                 site.getUplinkKbps() >= 1 && site.getUplinkKbps() <= MAX_UPLINK_KBPS,
                 which + ": its uplink must be above 0 and at most " + MAX_UPLINK_KBPS / 1000 + " Mbit/s");
         require(site.getTvShare() > 0 && site.getTvShare() <= 1, which + ": tv_share must be above 0 and at most 1");
+        LinkTree.of(site.getLinksList(), (link, problem) -> new BadInputException(which + ": " + problem));
+        for (LinkConfig link : site.getLinksList()) {
+            require(
+                    link.getKbps() >= 1
+                            && link.getKbps() <= MAX_UPLINK_KBPS
+                            && link.getTvShare() > 0
+                            && link.getTvShare() <= 1,
+                    which + ": link '" + link.getName() + "' needs a rate and a tv_share such as an uplink may have");
+        }
     }
 
     void device(DeviceConfig device) {

@@ -14,6 +14,7 @@ import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.ChannelPackage;
 import tv.tiercast.protocol.config.DeviceConfig;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.Policy;
 import tv.tiercast.protocol.config.SiteConfig;
@@ -52,7 +53,7 @@ public final class NetworkDiff {
                 next.getSitesList(),
                 SiteConfig::getId,
                 site -> "site " + site.getId() + (site.getName().isEmpty() ? "" : " (" + site.getName() + ")"),
-                diff::fields);
+                diff::site);
         diff.lists(
                 old.getPackagesList(),
                 next.getPackagesList(),
@@ -90,6 +91,19 @@ public final class NetworkDiff {
                 next.getTiersList(),
                 TierConfig::getKbps,
                 tier -> what + ", tier " + tier.getKbps() + " kbit/s at " + GroupAddress.of(tier),
+                this::fields);
+    }
+
+    private void site(String what, SiteConfig old, SiteConfig next) {
+        fields(
+                what,
+                old.toBuilder().clearLinks().build(),
+                next.toBuilder().clearLinks().build());
+        lists(
+                old.getLinksList(),
+                next.getLinksList(),
+                LinkConfig::getName,
+                link -> what + ", link " + link.getName(),
                 this::fields);
     }
 

@@ -14,6 +14,7 @@ import tv.tiercast.core.lineup.CodecRule;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
@@ -72,6 +73,21 @@ public final class NetworkExport {
         putUnless("", fields, "region", site.getRegion());
         fields.put("uplink_mbps", mbps(site.getUplinkKbps()));
         fields.put("tv_share", number(site.getTvShare()));
+        putUnless(
+                List.of(),
+                fields,
+                "links",
+                site.getLinksList().stream().map(NetworkExport::link).toList());
+        return fields;
+    }
+
+    private static Map<String, Object> link(LinkConfig link) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("name", link.getName());
+        putUnless("", fields, "under", link.getUnder());
+        fields.put("mbps", mbps(link.getKbps()));
+        fields.put("tv_share", number(link.getTvShare()));
+        putUnless(List.of(), fields, "ports", new ArrayList<>(link.getPortsList()));
         return fields;
     }
 

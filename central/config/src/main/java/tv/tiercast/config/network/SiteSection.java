@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tv.tiercast.config.field.Fields;
 import tv.tiercast.config.field.Written;
 import tv.tiercast.config.table.Headings;
@@ -33,9 +34,11 @@ final class SiteSection {
         SiteSection section = new SiteSection();
         if (sites.isList()) {
             for (YamlValue item : sites.list()) {
-                YamlMap entry = item.map().allow(FIELDS);
+                YamlMap entry = item.map()
+                        .allow(Stream.concat(FIELDS.stream(), Stream.of("links"))
+                                .toList());
                 SiteSet numbers = entry.parse("site", SiteSection::numbers);
-                SiteConfig.Builder site = section.site(entry);
+                SiteConfig.Builder site = section.site(entry).addAllLinks(LinkSection.read(entry.list("links")));
                 numbers.stream()
                         .forEach(number -> sink.accept(site.setId(number).build(), entry));
             }

@@ -269,12 +269,13 @@ public final class Draft {
                 && ledger.channel(slot) == request.getChannel();
     }
 
-    /** Whether it gives such a viewer nothing but a newer ticket. */
+    /** Whether it gives such a viewer nothing but a newer ticket, for a port behind the same link. */
     public boolean onlyRenews(SiteRequest request) {
         int slot = ledger.slotOf(request.getViewer());
         return keepsPlace(request)
                 && ledger.priority(slot) == request.getPriority()
-                && !ledger.ticket(slot).equals(request.getTicket());
+                && !ledger.ticket(slot).equals(request.getTicket())
+                && ledger.link(slot) == ledger.tree().linkOf(request.getTicket().getPort());
     }
 
     /** Whether a viewer with a picture asks for just what it has, as a player does under a new ticket. */
@@ -394,6 +395,12 @@ public final class Draft {
 
     public void move(Seat seat, int kbps) {
         move(editsOf(seat.channel), seat, kbps);
+    }
+
+    /** Puts a seat where another planner has decided. */
+    public void place(Seat seat, int kbps, Seat.Cause cause) {
+        move(seat, kbps);
+        seat.cause = cause;
     }
 
     /** Gives a seat a picture for the least uplink: its best open group, or else its lowest option, if it has one. */

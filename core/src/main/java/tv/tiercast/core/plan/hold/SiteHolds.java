@@ -9,8 +9,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Reservation;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -40,6 +42,7 @@ public final class SiteHolds {
 
     private final double[] prices = new double[Priorities.COUNT];
     private final Surfers surfers = new Surfers();
+    private final LinkHolds links;
     private UplinkDamper damper;
     private long nowMs;
     private boolean fresh;
@@ -66,6 +69,7 @@ public final class SiteHolds {
         phase = ((ledger.site() * 0x9E3779B9) >>> 8) / (double) (1 << 24);
         nowMs = saved.getNowMs();
         reviews = new ReviewClock(phase);
+        links = new LinkHolds(phase);
         damper = new UplinkDamper(phase);
         reload(ledger);
     }
@@ -78,6 +82,7 @@ public final class SiteHolds {
     /** Starts again from the ledger, at first and after a record that was planned but not committed. */
     public void reload(Ledger ledger) {
         restoreDamper(ledger.holds().saved(), ledger.budgetKbps());
+        links.forget();
         restless = false;
         surfers.release();
         scarce |= ledger.rationed() > 0;
@@ -103,7 +108,7 @@ public final class SiteHolds {
      *
      * @param nowFresh whether the site's measurements may be used
      */
-    public void observe(Ledger ledger, long budgetKbps, long siteNowMs, boolean nowFresh) {
+    public void observe(Ledger ledger, Budget budget, long budgetKbps, long siteNowMs, boolean nowFresh) {
         followClock(ledger);
 
         offsetMs = offsetMs == null ? nowMs - siteNowMs : offsetMs;
@@ -117,7 +122,9 @@ public final class SiteHolds {
             reviews.hurry();
         }
         scarce |= ledger.holds().nextLapseMs(nowMs) != Long.MAX_VALUE;
-        if (damper.observe(budgetKbps, ledger.loadKbps(), scarce, nowMs)) {
+        boolean hasLinks = budget.getLinksCount() > 0 || !ledger.tree().isEmpty();
+        boolean waveBelow = hasLinks && links.observe(ledger, budget, scarce, nowMs);
+        if (damper.observe(budgetKbps, ledger.loadKbps(), scarce, nowMs) || waveBelow) {
             wave = true;
             reviews.hurry();
         }
@@ -300,7 +307,7 @@ public final class SiteHolds {
     public long dueAtMs(Ledger ledger) {
         followClock(ledger);
         long raiseMs = fresh ? Math.min(reviews.dueMs(ledger.planVersion()), nextRaiseMs()) : Long.MAX_VALUE;
-        long dueMs = Math.min(damper.nextWaveMs(), raiseMs);
+        long dueMs = Math.min(Math.min(damper.nextWaveMs(), links.nextWaveMs()), raiseMs);
         dueMs = owesReview ? Math.min(dueMs, Math.max(nowMs, surfers.keptUntilMs())) : dueMs;
         return offsetMs == null ? 0 : dueMs == Long.MAX_VALUE ? dueMs : dueMs - offsetMs;
     }
@@ -321,6 +328,20 @@ public final class SiteHolds {
     /** What may be spent on a rank's newcomers. */
     public long placingCapKbps(int rank) {
         return damper.placingCapKbps(rank);
+    }
+
+    /** {@link #raisingCapKbps(int)} for a link of the next record's tree. */
+    public long raisingCapKbps(LinkTree tree, int link, int rank) {
+        return damperOf(tree, link).capKbps(rank);
+    }
+
+    /** Likewise {@link #placingCapKbps(int)}. */
+    public long placingCapKbps(LinkTree tree, int link, int rank) {
+        return damperOf(tree, link).placingCapKbps(rank);
+    }
+
+    private UplinkDamper damperOf(LinkTree tree, int link) {
+        return link == LinkTree.UPLINK ? damper : links.of(tree.name(link));
     }
 
     /** The gain per kbit/s that uplink fetched in a rank at the last review; 0 if there was enough. */
@@ -357,7 +378,8 @@ public final class SiteHolds {
         }
         if (record.getRefusalsCount() > 0
                 || !isTiedIn(ledger)
-                || !damper.save().equals(ledger.holds().saved().getUplink())) {
+                || !damper.save().equals(ledger.holds().saved().getUplink())
+                || !links.save().equals(ledger.holds().saved().getLinksMap())) {
             saveUplink(record);
         }
     }
@@ -365,6 +387,7 @@ public final class SiteHolds {
     /** Adds the uplink's hold and the clock to a record. */
     public void saveUplink(SiteRecord.Builder record) {
         Holds.Builder holds = Holds.newBuilder().setNowMs(nowMs).setUplink(damper.save());
+        links.save().forEach(holds::putLinks);
         record.setHolds(offsetMs == null ? holds : holds.setSiteMs(nowMs - offsetMs));
     }
 }

@@ -1,6 +1,7 @@
 package tv.tiercast.core.plan.ration;
 
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
@@ -17,11 +18,11 @@ import tv.tiercast.protocol.ledger.Renewal;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /** Settles the requests that have nothing to do with the budget. */
-final class RequestScreening {
+public final class RequestScreening {
     private RequestScreening() {}
 
     /** Whether the request may go on. If not, the draft has its refusal or its renewal. */
-    static boolean passes(Draft draft, SiteRequest request, Seat present) {
+    public static boolean passes(Draft draft, SiteRequest request, Seat present) {
         if (draft.onlyRenews(request)) {
             renew(draft, request);
             return false;
@@ -39,7 +40,8 @@ final class RequestScreening {
             reason = Reason.UNPLAYABLE;
         } else if (draft.ledger.budget().getDraining()) {
             reason = Reason.BUDGET;
-        } else if (present.isAbsent() && draft.size() >= Ledger.MAX_VIEWERS) {
+        } else if (present.isAbsent()
+                && draft.size() >= (draft.ledger.tree().isEmpty() ? Ledger.MAX_VIEWERS : LinkTree.MAX_VIEWERS)) {
             reason = Reason.SITE_FULL;
         } else {
             return true;
@@ -92,7 +94,7 @@ final class RequestScreening {
         return lineup.hasTierFor(request.getChannel(), request.getDevice());
     }
 
-    static Refusal.Builder refusal(SiteRequest request, Reason reason) {
+    public static Refusal.Builder refusal(SiteRequest request, Reason reason) {
         return Refusal.newBuilder()
                 .setViewer(request.getViewer())
                 .setRequestKey(request.getRequestKey())

@@ -18,6 +18,7 @@ import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.scenario.Event;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.config.ChannelConfig;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
@@ -72,7 +73,10 @@ public final class Population {
             network.getChannelsBuilderList().forEach(this::declareClipsCodec);
         }
         if (scenario.sites().linesPerPort() > 0) {
-            network.getPolicyBuilder().putPortKbps("pon*", scenario.sites().portKbps());
+            network.getPolicyBuilder()
+                    .putPortKbps(
+                            scenario.sites().branches() == 0 ? "pon*" : "b*/pon*",
+                            scenario.sites().portKbps());
         }
         if (scenario.channels().basicPackage() > 0) {
             network.addPackagesBuilder()
@@ -83,12 +87,20 @@ public final class Population {
                             .limit(scenario.channels().basicPackage())
                             .toList());
         }
+        List<LinkConfig> branches = IntStream.range(0, scenario.sites().branches())
+                .mapToObj(branch -> LinkConfig.newBuilder()
+                        .setName("b" + branch)
+                        .setKbps(scenario.sites().branchKbps())
+                        .setTvShare(1)
+                        .build())
+                .toList();
         for (int site = 0; site < scenario.sites().count(); site++) {
             network.addSites(SiteConfig.newBuilder()
                     .setId(site)
                     .setName("site-" + site)
                     .setRegion("region-" + site / 60)
                     .setUplinkKbps(uplinkKbps(site))
+                    .addAllLinks(branches)
                     .setTvShare(1));
         }
         return network.build();
@@ -147,10 +159,10 @@ public final class Population {
     public String port(long viewer) {
         Scenario.Sites sites = scenario.sites();
         int first = firstOnLine(ViewerProfile.indexOf(viewer));
-        if (sites.linesPerPort() > 0) {
-            return "pon" + first / sites.screensPerLine() / sites.linesPerPort() + "/line" + first;
-        }
-        return sites.screensPerLine() == 1 ? "" : "line" + first;
+        int pon = first / sites.screensPerLine() / Math.max(1, sites.linesPerPort());
+        String around = (sites.branches() == 0 ? "" : "b" + pon % sites.branches() + "/")
+                + (sites.linesPerPort() == 0 ? "" : "pon" + pon + "/");
+        return around.isEmpty() && sites.screensPerLine() == 1 ? "" : around + "line" + first;
     }
 
     /** The test pictures are H.264, and a box's first slate takes the codec that is declared. The scores stay as they were. */

@@ -61,7 +61,9 @@ public record Scenario(
             double maxUplinkMbps,
             int screensPerLine,
             int linesPerPort,
-            int portKbps) {}
+            int portKbps,
+            int branches,
+            long branchKbps) {}
 
     /** Channel n, from 1, draws viewers in proportion to n to the power of minus {@code zipf}. */
     public record Channels(int count, double zipf, int basicPackage) {}
@@ -136,7 +138,9 @@ public record Scenario(
                 sites.maxUplinkMbps,
                 sites.screensPerLine,
                 sites.linesPerPort,
-                sites.portKbps);
+                sites.portKbps,
+                sites.branches,
+                sites.branchKbps);
         List<Event> scaled =
                 script.stream().map(event -> event.scale(sites.count, count)).toList();
         return with(seed, durationS, fleet, links, scaled);

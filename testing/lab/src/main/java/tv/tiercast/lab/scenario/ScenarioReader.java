@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.config.network.NetworkFile;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.PortRates;
 import tv.tiercast.lab.link.LinkModel;
@@ -133,7 +134,17 @@ final class ScenarioReader {
     }
 
     private static Scenario.Sites sites(YamlMap sites) {
-        sites.allow("count", "viewers", "spread", "uplink_mbps", "screens_per_line", "lines_per_port", "port_mbps");
+        sites.allow(
+                "count",
+                "viewers",
+                "spread",
+                "uplink_mbps",
+                "screens_per_line",
+                "lines_per_port",
+                "port_mbps",
+                "branches",
+                "branch_mbps");
+        boolean hasBranches = sites.has("branches") || sites.has("branch_mbps");
         boolean hasPorts = sites.has("lines_per_port") || sites.has("port_mbps");
         List<Double> uplink = sites.get("uplink_mbps")
                 .map(range -> range.oneOrMore().stream()
@@ -151,7 +162,9 @@ final class ScenarioReader {
                 uplink.get(uplink.size() - 1),
                 sites.integer("screens_per_line", 1, 1, 32),
                 hasPorts ? sites.integer("lines_per_port", 1, 128) : 0,
-                hasPorts ? (int) Math.round(1000 * sites.number("port_mbps", 0.001, PortRates.MAX_KBPS / 1e3)) : 0);
+                hasPorts ? (int) Math.round(1000 * sites.number("port_mbps", 0.001, PortRates.MAX_KBPS / 1e3)) : 0,
+                hasBranches ? sites.integer("branches", 1, LinkTree.MAX_LINKS) : 0,
+                hasBranches ? Math.round(1000 * sites.number("branch_mbps", 0.001, MAX_MBPS)) : 0);
     }
 
     private static Scenario.Reports reports(YamlMap reports) {

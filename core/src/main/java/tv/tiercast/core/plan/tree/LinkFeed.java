@@ -1,0 +1,130 @@
+package tv.tiercast.core.plan.tree;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.plan.solve.Levels;
+import tv.tiercast.core.plan.solve.Preference;
+
+/** What one link carries of one channel, and for whom. Sets of tiers are bit masks. */
+final class LinkFeed {
+    final FedChannel channel;
+    final int link;
+    final @Nullable LinkFeed above;
+    final List<LinkFeed> branches = new ArrayList<>(0);
+
+    /** The cohorts whose last link this is. */
+    final List<TreeCohort> own = new ArrayList<>(2);
+
+    /** Those, and all that are further down. */
+    final List<TreeCohort> behind = new ArrayList<>(2);
+
+    /** {@link TreeShedding}'s best step here, which holds while the channel has this version. */
+    TreeShedding.@Nullable Step bestStep;
+
+    long bestStepVersion;
+
+    private final int[] costsKbps;
+    private final int cheapestKbps;
+    private final int[] cohortsByTierAndRank;
+
+    /** Sixteen bits for each rank. */
+    private long tiersByRank;
+
+    /** The same, as the link's floors have last counted it. */
+    private long countedTiersByRank;
+
+    LinkFeed(FedChannel channel, int link, @Nullable LinkFeed above) {
+        this.channel = channel;
+        this.link = link;
+        this.above = above;
+        costsKbps = channel.costsKbps(link);
+        cheapestKbps = Ints.min(costsKbps);
+        cohortsByTierAndRank = new int[costsKbps.length * Priorities.COUNT];
+    }
+
+    /** Drops its cohorts and those of its branches, which must all be on the slate. */
+    void forgetCohorts() {
+        own.clear();
+        behind.clear();
+        branches.forEach(LinkFeed::forgetCohorts);
+    }
+
+    /** The tiers that it carries. */
+    int tiers() {
+        return tiersThrough(tiersByRank, Priorities.COUNT - 1);
+    }
+
+    long tiersByRank() {
+        return tiersByRank;
+    }
+
+    static long bit(int rank, int tier) {
+        return 1L << (rank * Ladder.MAX_TIERS + tier);
+    }
+
+    /** Those that it carries for a rank or a higher priority. */
+    static int tiersThrough(long byRank, int rank) {
+        long kept = byRank & (-1L >>> ((Priorities.COUNT - 1 - rank) * Ladder.MAX_TIERS));
+        kept |= kept >>> (2 * Ladder.MAX_TIERS);
+        return (char) (kept | (kept >>> Ladder.MAX_TIERS));
+    }
+
+    int cohorts(int tier, int rank) {
+        return cohortsByTierAndRank[tier * Priorities.COUNT + rank];
+    }
+
+    int cohorts(int tier) {
+        int cohorts = 0;
+        for (int rank = 0; rank < Priorities.COUNT; rank++) {
+            cohorts += cohorts(tier, rank);
+        }
+        return cohorts;
+    }
+
+    int costKbps(int tiers) {
+        int kbps = 0;
+        for (int rest = tiers; rest != 0; rest &= rest - 1) {
+            kbps += costsKbps[Integer.numberOfTrailingZeros(rest)];
+        }
+        return kbps;
+    }
+
+    /** The least that it could carry with no harm through a level, if its ranks had these tiers and nobody moved up. */
+    int floorKbps(long byRank, int level) {
+        if (level <= Levels.ABOVE_LINK) {
+            return tiersThrough(byRank, Math.min(level, Levels.LAST_PARKING)) == 0 ? 0 : cheapestKbps;
+        }
+        int kept = tiersThrough(byRank, level - Levels.shortfall(0));
+        int lowest = Integer.lowestOneBit(tiersThrough(byRank, Priorities.COUNT - 1));
+        return costKbps(kept) + ((lowest & ~kept) == 0 ? 0 : cheapestKbps);
+    }
+
+    /** Counts a cohort's move, and returns what that adds to the link's load. */
+    int move(int rank, int from, int to) {
+        int before = tiers();
+        if (from != Preference.PARKED && --cohortsByTierAndRank[from * Priorities.COUNT + rank] == 0) {
+            tiersByRank &= ~bit(rank, from);
+        }
+        if (to != Preference.PARKED && cohortsByTierAndRank[to * Priorities.COUNT + rank]++ == 0) {
+            tiersByRank |= bit(rank, to);
+        }
+        int after = tiers();
+        return costKbps(after & ~before) - costKbps(before & ~after);
+    }
+
+    boolean isCounted() {
+        return tiersByRank == countedTiersByRank;
+    }
+
+    /** Brings its part of its link's floors up to date. */
+    void countIn(long[] floorsKbps) {
+        for (int level = 0; level < Levels.COUNT && !isCounted(); level++) {
+            floorsKbps[level] += floorKbps(tiersByRank, level) - floorKbps(countedTiersByRank, level);
+        }
+        countedTiersByRank = tiersByRank;
+    }
+}

@@ -1,0 +1,148 @@
+package tv.tiercast.core.plan.tree;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.LinkTree;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.core.plan.hold.SiteHolds;
+import tv.tiercast.core.plan.solve.Levels;
+import tv.tiercast.core.plan.solve.Preference;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Reservation;
+
+/**
+ * Judges joins and channel changes on a tree. One is admitted if a tier fits on every link of its way, with higher priorities where
+ * they are and beside the room that they wait for. Its own priority and lower ones may be lowered for that.
+ */
+final class TreeAdmission {
+    /** Why a request is refused, and the link that has no room. */
+    record Obstacle(Reason reason, int link) {}
+
+    private final TreePlan plan;
+    private final TreeShedding shedding;
+    private final TreeRaising raising;
+    private final TreeClaims claims;
+    private final SiteHolds holds;
+    private final Draft draft;
+
+    TreeAdmission(TreePlan plan, TreeShedding shedding, TreeRaising raising, SiteHolds holds, Draft draft) {
+        this.plan = plan;
+        this.shedding = shedding;
+        this.raising = raising;
+        this.claims = new TreeClaims(plan, shedding);
+        this.holds = holds;
+        this.draft = draft;
+    }
+
+    /**
+     * Gives an asker a picture in place of what it had, or else leaves the plan as it was.
+     *
+     * @param asker the seat's cohort, which is on the slate
+     * @param frugal whether it stays on the cheapest tier until a review
+     */
+    @Nullable
+    Obstacle admit(Seat seat, TreeCohort asker, @Nullable TreeCohort former, boolean frugal) {
+        int mark = plan.mark();
+        int keptLevel = Levels.shortfall(asker.rank) - 1;
+        long[] floorsKbps = plan.floorsKbps(keptLevel);
+        if (former != null) {
+            plan.move(former, Preference.PARKED, false);
+            former.gone = true;
+        }
+        int bestCarried = asker.wish.bestOf(asker.feed.tiers() & asker.wish.options(), seat.heldTier());
+        boolean takesNothing = asker.wish.penalty(bestCarried) == 0;
+        asker.gone = true; // it has no claim of its own yet
+        long[] claimsKbps = claims.aboveKbps(takesNothing || !holds.wasScarce() ? 0 : asker.rank);
+        asker.gone = false;
+        long[] keptKbps = claims.reservedKbps(refusedAbove(seat), draft.lineup);
+        Arrays.setAll(keptKbps, link -> keptKbps[link] + claimsKbps[link]);
+
+        Obstacle obstacle = seat(asker, tiersInTurn(asker, seat.heldTier(), keptLevel), floorsKbps, keptKbps);
+        if (obstacle == null) {
+            raising.restore();
+            if (!frugal && asker.tier != Preference.PARKED && asker.wish.penalty(asker.tier) > 0) {
+                LinkRoom room = LinkRoom.under(plan, link -> holds.placingCapKbps(plan.tree, link, asker.rank));
+                raising.offer(asker, room.beside(claimsKbps));
+                raising.restore();
+            }
+            // The room that it has left may have resumed a higher priority, at its own cost.
+            obstacle = asker.tier == Preference.PARKED ? new Obstacle(Reason.PRIORITY, asker.feed.link) : null;
+        }
+        if (obstacle != null) {
+            plan.undo(mark);
+            asker.gone = true;
+            if (former != null) {
+                former.gone = false;
+            }
+        }
+        return obstacle;
+    }
+
+    private List<Reservation> refusedAbove(Seat seat) {
+        return holds.reservations(draft.ledger).stream()
+                .filter(kept -> kept.getViewer() != seat.viewer && Priorities.rank(kept.getPriority()) < seat.rank)
+                .toList();
+    }
+
+    /** The tier that it holds, and then the channel's open ones and its lowest, the cheapest first. */
+    private List<Integer> tiersInTurn(TreeCohort asker, int heldTier, int keptLevel) {
+        int held = asker.wish.accepts(heldTier) ? 1 << heldTier : 0;
+        int tiers = held | asker.lowestOption() | (asker.wish.options() & asker.feed.channel.uplink.tiers());
+        return IntStream.range(0, Ladder.MAX_TIERS)
+                .filter(tier -> (tiers >> tier & 1) != 0)
+                .boxed()
+                .sorted(Comparator.comparingDouble(
+                                (Integer tier) -> tier == heldTier ? -1 : costOf(asker, tier, keptLevel))
+                        .thenComparingLong(asker.wish::penalty))
+                .toList();
+    }
+
+    private double costOf(TreeCohort asker, int tier, int keptLevel) {
+        double cost = 0;
+        for (LinkFeed feed = asker.feed; feed != null; feed = feed.above) {
+            long roomKbps = plan.budgetKbps(feed.link) - plan.floorKbps(feed.link, keptLevel + 1);
+            cost += TreeRaising.price(roomKbps) * feed.costKbps((1 << tier) & ~feed.tiers());
+        }
+        return cost;
+    }
+
+    /** Puts it on the first of these tiers that fits. Otherwise it returns what stood in the way of its lowest. */
+    private @Nullable Obstacle seat(TreeCohort asker, List<Integer> tiers, long[] floorsKbps, long[] keptKbps) {
+        Obstacle ofLowest = null;
+        for (int tier : tiers) {
+            int mark = plan.mark();
+            plan.move(asker, tier, false);
+            Obstacle obstacle = fit(asker, floorsKbps, keptKbps);
+            if (obstacle == null) {
+                return null;
+            }
+            ofLowest = 1 << tier == asker.lowestOption() ? obstacle : ofLowest;
+            plan.undo(mark);
+        }
+        return ofLowest;
+    }
+
+    private @Nullable Obstacle fit(TreeCohort asker, long[] floorsBeforeKbps, long[] keptKbps) {
+        int keptLevel = Levels.shortfall(asker.rank) - 1;
+        int lacking = shedding.fit(asker.feed.channel, keptLevel);
+        if (lacking != TreeShedding.FITS) {
+            return lacking == TreeShedding.TOO_MANY_GROUPS
+                    ? new Obstacle(Reason.CONSOLIDATION, LinkTree.UPLINK)
+                    : new Obstacle(Reason.BUDGET, lacking);
+        }
+        for (LinkFeed feed = asker.feed; feed != null; feed = feed.above) {
+            long floorKbps = plan.floorKbps(feed.link, keptLevel);
+            if (floorKbps > floorsBeforeKbps[feed.link]
+                    && floorKbps + keptKbps[feed.link] > plan.budgetKbps(feed.link)) {
+                return new Obstacle(Reason.PRIORITY, feed.link);
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,68 @@
+package tv.tiercast.core.plan.tree;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import tv.tiercast.core.plan.solve.Preference;
+
+/** The viewers of one channel behind one last link that no rule tells apart. They move together, since a group costs once. */
+final class TreeCohort {
+    final LinkFeed feed;
+    final int rank;
+
+    /** What it receives now, as a seat has it. */
+    final int heldKbps;
+
+    /** Those of its viewers that the ledger has in it. A cut leaves this empty. */
+    final LongList members = new LongArrayList();
+
+    /** Where the plan began with it: the tier that it holds, or its best option if that is none. */
+    final int firstTier;
+
+    /** What it would wish for if it were measured, should it keep a claim. Otherwise its own wish. */
+    final Preference claim;
+
+    final Preference ownWish;
+
+    /** One of those two. */
+    Preference wish;
+
+    int viewers;
+    int tier = Preference.PARKED;
+
+    /** The best tier that it has had in this plan. It gets that back if it can, and no better one without an offer. */
+    int entitled = Preference.PARKED;
+
+    /** Its last move was for max_groups. */
+    boolean regrouped;
+
+    /** Its viewer has left, or has another cohort now. */
+    boolean gone;
+
+    TreeCohort(LinkFeed feed, int rank, int heldKbps, int firstTier, Preference wish, Preference claim) {
+        this.feed = feed;
+        this.rank = rank;
+        this.heldKbps = heldKbps;
+        this.firstTier = firstTier;
+        this.ownWish = wish;
+        this.wish = wish;
+        this.claim = claim;
+    }
+
+    int lowestOption() {
+        return Integer.lowestOneBit(wish.options());
+    }
+
+    /** 0 on the slate. */
+    int kbps() {
+        return tier == Preference.PARKED ? 0 : feed.channel.ladder.kbps(tier);
+    }
+
+    boolean isMoved() {
+        return !gone && kbps() != heldKbps;
+    }
+
+    /** Whether the plan leaves it worse off than it began. */
+    boolean hasLost() {
+        return wish.penalty(tier) > wish.penalty(firstTier);
+    }
+}
