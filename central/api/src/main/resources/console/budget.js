@@ -4,6 +4,7 @@ import {call, Refusal} from './api.js';
 import {described, failed, foreseen, harm, isDue, isOver, standing} from './budget-words.js';
 import {badge, el, muted, show} from './dom.js';
 import {moment, rate} from './format.js';
+import {previewFrom} from './links.js';
 
 const SHARES_OF_LOAD = [0.75, 0.5, 0.3];
 const PREVIEW_LASTS_MS = 30_000;
@@ -12,7 +13,8 @@ const SOURCE = 'operator';
 const READING_PREFIX = /^reading /;
 const UPLINK = 'the uplink';
 
-export function budgetForm(site, mayChange, changed) {
+/** `link` is the name of one below the uplink, or empty. */
+export function budgetForm(site, link, mayChange, changed) {
   const mbps = el('input', {id: 'mbps', type: 'number', min: 0, step: 'any', required: '', 'aria-label': 'Budget in Mbit/s'});
   const minutes = el('input', {id: 'minutes', type: 'number', min: 1, placeholder: 'no end', 'aria-label': 'Minutes until it expires'});
   const from = el('input', {id: 'from', type: 'datetime-local', 'aria-label': 'When it starts, if not at once'});
@@ -44,7 +46,7 @@ export function budgetForm(site, mayChange, changed) {
 
   /** A preview that fails must not keep an operator from cutting a budget, so the button is offered then too. */
   async function propose(owner, figure, verb, terms = {}) {
-    const request = {source: owner, budgets: [{site, ...figure}], ...terms};
+    const request = {source: owner, budgets: [{site, ...figure}], link, ...terms};
     const source = sourceOf(request);
     const before = newestOf(source);
     const ended = before && !isOver(before) ? before : undefined;
@@ -172,7 +174,8 @@ async function preview(request, mayChange) {
     request.budgets[0].turn = answer.turn;
     return answer.state === 'refused'
       ? {failure: answer.error, wrong: true}
-      : await call('/v1/whatif', {source: sourceOf(request), budgets: request.budgets, at_wall_ms: request.starts_wall_ms});
+      : previewFrom(request.link,
+        await call('/v1/whatif', {source: sourceOf(request), budgets: request.budgets, link: request.link, at_wall_ms: request.starts_wall_ms}));
   } catch (error) {
     return error instanceof Refusal ? {failure: error.message.replace(/^budgets\[0]: /, ''), wrong: error.status === 400}
       : {failure: 'the controller did not answer'};

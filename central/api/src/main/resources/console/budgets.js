@@ -28,7 +28,7 @@ function cells(budget) {
   const {sites, least_kbps: leastKbps, most_kbps: mostKbps} = budget;
   return [
     badge(tone, (budget.link_reading ? 'Reading' : stage) + (budget.maintenance ? ', maintenance' : '')),
-    budget.source,
+    budget.link ? `${budget.source}, on the link ${budget.link}` : budget.source,
     link(`#/${/^\d+$/.test(sites) ? 'site' : 'sites'}/${sites}`, sites.length > SITES_WIDTH ? `${sites.slice(0, SITES_WIDTH)}…` : sites),
     rate(leastKbps) + (leastKbps === mostKbps ? '' : ` to ${rate(mostKbps)}`),
     moment(budget.starts_wall_ms),

@@ -5,6 +5,7 @@ import {budgetForm} from './budget.js';
 import {loadChart} from './chart.js';
 import {badge, card, el, link, meter, muted, show, table, tile} from './dom.js';
 import {applied, condition, count, moment, percent, rate, siteName, unserved} from './format.js';
+import {asSeenFrom, linkTable} from './links.js';
 
 const SHOWN_GROUPS = 25;
 
@@ -13,14 +14,16 @@ export function sitePage(caller, number) {
   const heading = el('div', {class: 'row'});
   const tiles = el('div', {class: 'tiles'});
   const chart = el('div', {id: 'chart'});
-  const budget = budgetForm(Number(number), mayChange, refresh);
+  let budget = budgetForm(Number(number), '', mayChange, refresh);
+  const chosenLink = el('select', {id: 'link', hidden: '', 'aria-label': 'The link whose budget it is', change: chooseLink});
+  const links = el('div', {id: 'links'});
   const favoured = el('div', {id: 'favoured'});
   const caveat = el('p');
   const cohorts = el('div', {class: 'halves'});
   const groups = el('div', {id: 'groups', tabindex: -1});
   const allGroups = el('button', {hidden: '', click: showAllGroups}, 'Show all');
   const loadAndBudget = el('div', {class: 'wide-narrow', hidden: ''},
-    card('Budget and load', chart), card(mayChange ? 'Change the budget' : 'Try a budget', budget.node));
+    card('Budget and load', chart), card(mayChange ? 'Change the budget' : 'Try a budget', chosenLink, budget.node));
   const groupsCard = card('Groups, most watched first', groups, allGroups);
   groupsCard.hidden = true;
   let shownGroups = SHOWN_GROUPS;
@@ -29,6 +32,25 @@ export function sitePage(caller, number) {
     shownGroups = Infinity;
     allGroups.hidden = true;
     groups.focus({preventScroll: true});
+  }
+
+  function chooseLink() {
+    const earlier = budget.node;
+    budget = budgetForm(Number(number), chosenLink.value, mayChange, refresh);
+    earlier.replaceWith(budget.node);
+    refresh().catch(() => {}); // the page's own refresh reports a failure
+  }
+
+  function showLinks(site) {
+    const chosen = chosenLink.value;
+    const names = ['', ...site.links.map(each => each.name)];
+    links.hidden = chosenLink.hidden = site.links.length === 0;
+    show(links, !links.hidden && card('Links below the uplink', ...linkTable(site)));
+    show(chosenLink, names.map(name => el('option', {value: name}, name ? `Link ${name}` : 'The uplink')));
+    chosenLink.value = names.includes(chosen) ? chosen : '';
+    if (chosenLink.value !== chosen) {
+      chooseLink();
+    }
   }
 
   async function refresh() {
@@ -43,7 +65,8 @@ export function sitePage(caller, number) {
     page.title = siteName(now);
     show(tiles, figures(site));
     show(chart, loadChart(site.series, chart.clientWidth, site.summary.simulated));
-    budget.update(site, askedAt);
+    showLinks(site);
+    budget.update(asSeenFrom(chosenLink.value, site), askedAt);
     favoured.hidden = !site.budget.tiers?.favoured.length;
     show(favoured, !favoured.hidden && card('Channels that matter', favouredTable(site.budget.tiers)));
     show(caveat, now.fallback ? muted('The tables below are from before the fallback.')
@@ -59,6 +82,7 @@ export function sitePage(caller, number) {
       heading,
       tiles,
       loadAndBudget,
+      links,
       favoured,
       caveat,
       cohorts,

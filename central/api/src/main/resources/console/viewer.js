@@ -31,7 +31,8 @@ export function viewerPage(caller, number, chosenSite) {
       stop.update(site, viewer.stopped);
     }
     show(tiles, place ? figures(place) : []);
-    show(why, card('Why', viewer.explanation, place ? el('p', {class: 'muted'}, `Link: ${place.link}`) : null));
+    show(why, card('Why', viewer.explanation, place ? el('p', {class: 'muted'}, `Link: ${place.link}`) : null,
+      place?.way.length > 0 && el('p', {class: 'muted'}, `Way: uplink > ${place.way.join(' > ')}`)));
     show(detail, card('Recent moves, newest first', story(viewer.events)), place ? card('Its channel’s tiers', ladder(place)) : null);
   }
 

@@ -21,6 +21,7 @@ import tv.tiercast.core.fit.Darkness;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.link.LinkState;
@@ -116,7 +117,8 @@ final class TestAgent extends LinkedAgent implements SiteWorld {
         return new Declared(Collections.max(
                         Lists.transform(received, ToSite::getDeclared),
                         Comparator.comparingLong(DeclaredBudget::getRevision)))
-                .limitKbps(ledger.budget());
+                .limits(ledger.budget())
+                .kbps(LinkTree.UPLINK);
     }
 
     void request(long viewer, int channel) {

@@ -46,6 +46,7 @@ final class CapacityReporter implements LinkHandler {
     private final Loop loop;
     private final Address forwarder;
     private final int site;
+    private final String linkName;
     private final long run;
     private volatile LinkCapacity newest;
     private @Nullable Link link;
@@ -62,6 +63,7 @@ final class CapacityReporter implements LinkHandler {
         this.forwarder = forwarder;
         this.site = site;
         this.run = platform.randomLong() | 1;
+        this.linkName = first.getLink();
         this.newest = first;
         new Redialer(platform.network(), forwarder, loop, SILENCE_MS, this);
         loop.every(BEAT_MS, MILLISECONDS, this::send);
@@ -125,6 +127,7 @@ final class CapacityReporter implements LinkHandler {
             link.send(frameOf(
                     site,
                     newest.toBuilder()
+                            .setLink(linkName)
                             .setRun(run)
                             .setVersion(Release.VERSION)
                             .addAllRefusedFiles(platform.refusedFiles())

@@ -13,6 +13,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tv.tiercast.cli.ReadyFile;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
@@ -40,6 +41,13 @@ public final class MonitorCommand implements Runnable {
 
     @Option(names = "--site", paramLabel = "ID", description = "Default: the one site of its certificate.")
     private @Nullable Integer site;
+
+    @Option(
+            names = "--link",
+            paramLabel = "NAME",
+            showDefaultValue = Visibility.NEVER,
+            description = "The link of the site's tree that it reads. Default: the uplink.")
+    private String link = "";
 
     @Option(names = "--forwarder", paramLabel = "HOST:PORT", description = "The site's forwarder.")
     private Address forwarder = Address.loopback(7600);
@@ -80,6 +88,9 @@ public final class MonitorCommand implements Runnable {
         if (!(tvShare > 0 && tvShare <= 1)) {
             throw new BadInputException("--tv-share is above 0, and at most 1");
         }
+        if (!link.isEmpty() && !LinkTree.isName(link)) {
+            throw new BadInputException("'" + link + "' cannot be the name of a link");
+        }
         Credentials credentials = Credentials.load(keys);
         int number = siteOf(credentials.identity());
         List<CapacityGauge> gauges = new ArrayList<>();
@@ -91,7 +102,10 @@ public final class MonitorCommand implements Runnable {
                     platform,
                     forwarder,
                     number,
-                    reader.lowest().toBuilder().setWithdraws(withdraw).build());
+                    reader.lowest().toBuilder()
+                            .setLink(link)
+                            .setWithdraws(withdraw)
+                            .build());
             if (!withdraw) {
                 reader.follow(reporter::report, e -> platform.fail("the link cannot be read: " + e, e));
             }
@@ -116,11 +130,11 @@ public final class MonitorCommand implements Runnable {
         }
     }
 
-    private static String describeWithdrawal(int site, List<String> running) {
+    private String describeWithdrawal(int number, List<String> running) {
+        String subject = (link.isEmpty() ? "Site " : "Link " + link + " of site ") + number;
         return running.isEmpty()
-                ? "Site " + site + " has no link reading now."
-                : "Site " + site + " now has only the readings of running monitors: " + String.join(", ", running)
-                        + ".";
+                ? subject + " has no link reading now."
+                : subject + " now has only the readings of running monitors: " + String.join(", ", running) + ".";
     }
 
     private int siteOf(Identity identity) {

@@ -32,6 +32,7 @@ import tv.tiercast.runtime.SiteSet;
         footerHeading = "%nExamples:%n",
         footer = {
             "  tiercast budget 3 250",
+            "  tiercast budget 3 40 --link east",
             "  tiercast budget --region north 30%% --for 2h",
             "  tiercast budget 7 50%% --from 02:00 --for 2h -m 'new line card' --maintenance",
             "  tiercast budget 3 --withdraw"
@@ -93,14 +94,16 @@ public final class BudgetCommand extends ClientCommand {
                 .setStartsWallMs(startMs)
                 .setNote(note)
                 .setMaintenance(maintenance)
+                .setLink(figure.link())
                 .addBudgets(figure.entry())
                 .build()));
         show(answer, (shown, screen) -> {
             print(shown, screen);
             printReplaced(shown, screen);
             if (shown.getSitesList().stream().anyMatch(site -> site.getState() == State.DUE)) {
-                screen.line("It starts at " + BudgetsCommand.time(startMs)
-                        + ". To cancel it: tiercast budgets --cancel " + shown.getSource());
+                screen.line(
+                        "It starts at " + BudgetsCommand.time(startMs) + ". To cancel it: tiercast budgets --cancel "
+                                + shown.getSource() + (figure.link().isEmpty() ? "" : " --link " + figure.link()));
             }
             int[] aboveNormal = shown.getSitesList().stream()
                     .filter(site -> site.getNormalKbps() > 0 && site.getBudgetKbps() > site.getNormalKbps())
@@ -125,7 +128,9 @@ public final class BudgetCommand extends ClientCommand {
     static void print(BudgetAnswer answer, Screen screen) {
         if (answer.getSitesCount() <= SHOWN_SITES) {
             answer.getSitesList()
-                    .forEach(site -> screen.line("site " + site.getSite() + ": " + outcome(answer.getSource(), site)));
+                    .forEach(site ->
+                            screen.line("site " + site.getSite() + (site.hasLink() ? ", link " + site.getLink() : "")
+                                    + ": " + outcome(answer.getSource(), site)));
             return;
         }
         answer.getSitesList().stream()

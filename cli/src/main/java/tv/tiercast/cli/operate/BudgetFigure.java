@@ -2,6 +2,7 @@ package tv.tiercast.cli.operate;
 
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tv.tiercast.api.model.BudgetEntry;
@@ -30,6 +31,17 @@ final class BudgetFigure {
             names = "--total",
             description = "MBPS is for all these sites together, split in proportion to their normal budgets.")
     private boolean total;
+
+    @Option(
+            names = "--link",
+            paramLabel = "NAME",
+            showDefaultValue = Visibility.NEVER,
+            description = "It is for this link below each site's uplink.")
+    private String link = "";
+
+    String link() {
+        return link;
+    }
 
     boolean hasFigure() {
         return figure != null;

@@ -1,6 +1,7 @@
 package tv.tiercast.cli.operate;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +35,26 @@ public final class BudgetsCommand extends ClientCommand {
             description = "Withdraw what is listed under this source, whether it is due or has started.")
     private @Nullable String cancelled;
 
+    @Option(
+            names = "--link",
+            paramLabel = "NAME",
+            description = "Only this link's. With --cancel, the default is the uplink.")
+    private @Nullable String link;
+
     @Override
     int run(OperatorClient client) {
         BudgetList list = client.call(
                 Endpoints.BUDGET_LIST,
                 BudgetListRequest.newBuilder().setSites(sites).setRegion(region).build());
+        String only = link == null && cancelled != null ? "" : link;
+        if (only != null) {
+            list = list.toBuilder()
+                    .clearBudgets()
+                    .addAllBudgets(list.getBudgetsList().stream()
+                            .filter(one -> one.getLink().equals(only))
+                            .toList())
+                    .build();
+        }
         return cancelled == null ? show(list, BudgetsCommand::print) : cancel(cancelled, list, client);
     }
 
@@ -57,10 +73,11 @@ public final class BudgetsCommand extends ClientCommand {
                 .filter(some -> !some.isEmpty())
                 .flatMapToInt(some -> SiteSet.parse(some).stream()));
         if (where.size() == 0) {
-            throw new OperationFailedException(
-                    "nothing stands or is due under the source '" + source + "'; 'tiercast budgets' lists the sources");
+            throw new OperationFailedException("nothing stands or is due under the source '" + source
+                    + (link == null ? "'" : "' for the link " + link) + "; 'tiercast budgets' lists the sources");
         }
-        BudgetRequest.Builder request = BudgetRequest.newBuilder().setSource(source);
+        BudgetRequest.Builder request =
+                BudgetRequest.newBuilder().setSource(source).setLink(Strings.nullToEmpty(link));
         request.addBudgetsBuilder().setSites(where.toString()).setWithdraw(true);
         BudgetAnswer answer = OperatorClient.await(client.declare(request.build()));
         show(answer, BudgetCommand::print);
@@ -75,7 +92,8 @@ public final class BudgetsCommand extends ClientCommand {
                     one -> List.of(
                             state(one) + (one.getMaintenance() ? ", maintenance" : ""),
                             one.getSource(),
-                            Ascii.truncate(one.getSites(), SITES_WIDTH, "..."),
+                            Ascii.truncate(one.getSites(), SITES_WIDTH, "...")
+                                    + (one.hasLink() ? ", link " + one.getLink() : ""),
                             Screen.mbps(one.getLeastKbps())
                                     + (one.getLeastKbps() == one.getMostKbps()
                                             ? ""

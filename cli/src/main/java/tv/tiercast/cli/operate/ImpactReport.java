@@ -49,6 +49,9 @@ final class ImpactReport {
             screen.line("The agents of sites " + impact.getOtherRelease()
                     + " are of another release, and may plan otherwise.");
         }
+        if (impact.getBySiteCount() == 1 && impact.getBySite(0).getLinksCount() > 0) {
+            printLinks(impact.getBySite(0), screen);
+        }
         if (total.getMoved() > 0) {
             printDetail(impact, screen);
         }
@@ -65,6 +68,23 @@ final class ImpactReport {
     static String aboveNormal(String verb, String sites) {
         return "The budget " + verb + " ABOVE NORMAL at sites " + sites
                 + ": TV may take more than its share of the uplink.";
+    }
+
+    private static void printLinks(SiteImpact site, Screen screen) {
+        screen.gap()
+                .table(
+                        "LINK|>BUDGET Mbit/s|>WOULD BE|>COMMITTED|>WOULD BE|>NEED|>VIEWERS|>LOWERED|>PARKED",
+                        site.getLinksList(),
+                        link -> List.of(
+                                link.getName(),
+                                Screen.mbps(link.getBudgetNowKbps()),
+                                Screen.mbps(link.getBudgetKbps()),
+                                Screen.mbps(link.getCommittedNowKbps()),
+                                Screen.mbps(link.getCommittedKbps()),
+                                Screen.mbps(link.getNeedKbps()),
+                                link.getViewers(),
+                                link.getLowered(),
+                                link.getParked()));
     }
 
     private static void printDetail(Impact impact, Screen screen) {

@@ -1,7 +1,9 @@
 package tv.tiercast.cli.operate;
 
+import com.google.common.collect.Comparators;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -11,13 +13,18 @@ import tv.tiercast.api.model.Group;
 import tv.tiercast.api.model.Site;
 import tv.tiercast.api.model.SiteRequest;
 import tv.tiercast.api.model.SiteSummary;
+import tv.tiercast.api.model.TreeLink;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Screen;
 import tv.tiercast.controller.operator.StandingFallback;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.core.ledger.LinkSources;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.LinkBudget;
 import tv.tiercast.protocol.ledger.PlannedStart.Stage;
 
 @Command(name = "site", description = "Shows one site: budget, load, the forwarder's counter, scores and groups.")
@@ -57,7 +64,7 @@ public final class SiteCommand extends ClientCommand {
             screen.line("Pending    " + Screen.mbps(summary.getPendingBudgetKbps())
                     + " Mbit/s, which the site has yet to apply");
         }
-        printDeclarations(site, screen);
+        printDeclarations("           ", site.getBudget(), site, screen);
         screen.line("Committed  " + Screen.mbps(summary.getCommittedKbps()) + " Mbit/s in " + summary.getGroups()
                 + " groups");
         ChannelRuleOptions.print(site.getBudget().getTiers(), screen);
@@ -85,6 +92,9 @@ public final class SiteCommand extends ClientCommand {
                         + (summary.getUnheard() ? "" : " (the site has " + site.getInstalledVersion() + ")")
                         + ", shard " + site.getShard() + " on controller " + site.getController())
                 .line("Agent      " + (site.getAgent().isEmpty() ? "none yet" : site.getAgent()));
+        if (site.getLinksCount() > 0) {
+            printLinks(site, screen);
+        }
         if (summary.getViewers() > 0) {
             if (summary.hasFallback()) {
                 screen.gap().line("These tables are from before the fallback.");
@@ -111,12 +121,43 @@ public final class SiteCommand extends ClientCommand {
                 || site.getCondition() == SiteSummary.Condition.BUDGET_PENDING;
     }
 
-    private static void printDeclarations(Site site, Screen screen) {
-        Budget budget = site.getBudget();
+    private static void printLinks(Site site, Screen screen) {
+        LinkTree tree = LinkTree.of(LinkBudgets.configsOf(site.getBudget()));
+        Function<TreeLink, List<String>> way = link -> tree.wayTo(tree.named(link.getName()));
+        screen.gap()
+                .table(
+                        "LINK|>NORMAL Mbit/s|>BUDGET|>COMMITTED|>NEED|>VIEWERS|>LOWERED|>PARKED|",
+                        site.getLinksList().stream()
+                                .sorted(Comparator.comparing(
+                                        way, Comparators.lexicographical(Comparator.<String>naturalOrder())))
+                                .toList(),
+                        link -> List.of(
+                                "  ".repeat(way.apply(link).size() - 1) + link.getName(),
+                                Screen.mbps(link.getNormalKbps()),
+                                Screen.mbps(link.getBudgetKbps()),
+                                Screen.mbps(link.getCommittedKbps()),
+                                Screen.mbps(link.getNeedKbps()),
+                                link.getViewers(),
+                                link.getLowered(),
+                                link.getParked(),
+                                link.hasPendingBudgetKbps()
+                                        ? Screen.mbps(link.getPendingBudgetKbps()) + " is PENDING"
+                                        : ""));
+        for (LinkBudget link : site.getBudget().getLinksList()) {
+            printDeclarations(link.getConfig().getName() + ": ", link.getBudget(), site, screen);
+        }
+        if (site.getBehindNoLink() > 0) {
+            screen.line(Screen.count(site.getBehindNoLink())
+                    + " of the viewers have a port that no link names, and count on the uplink alone.");
+        }
+    }
+
+    private static void printDeclarations(String lead, Budget budget, Site site, Screen screen) {
         for (Declaration declared : budget.getDeclarationsList()) {
             if (!PlannedBudgets.isOver(declared)) {
                 boolean overdue = site.getOverdueList().contains(declared.getSource());
-                screen.line("           " + Screen.mbps(declared.getKbps()) + " from " + declared.getSource()
+                screen.line(lead + Screen.mbps(declared.getKbps()) + " from "
+                        + LinkSources.withoutLink(declared.getSource())
                         + (PlannedBudgets.stageOf(declared) == Stage.STARTED
                                 ? ""
                                 : ", DUE at " + Screen.time(declared.getStart().getWallMs()))
@@ -128,7 +169,8 @@ public final class SiteCommand extends ClientCommand {
             }
         }
         if (budget.hasLinkKbps()) {
-            screen.line("           " + Screen.mbps(budget.getLinkKbps())
+            screen.line(lead
+                    + Screen.mbps(budget.getLinkKbps())
                     + (budget.getLinkMonitor().equals(MonitorReadings.INFERRED)
                             ? " from what got through when its uplink lost packets"
                             : " from the site's link reading"));

@@ -16,7 +16,11 @@ import tv.tiercast.api.wire.Endpoints;
             "It reports who would be lowered or parked, and the uplink needed. Without MBPS, it takes the normal budget."
         },
         footerHeading = "%nExamples:%n",
-        footer = {"  tiercast whatif 3 250", "  tiercast whatif --region north 30%%"})
+        footer = {
+            "  tiercast whatif 3 250",
+            "  tiercast whatif 3 40 --link east",
+            "  tiercast whatif --region north 30%%"
+        })
 public final class WhatIfCommand extends ClientCommand {
     @Mixin
     private BudgetFigure figure;
@@ -41,6 +45,7 @@ public final class WhatIfCommand extends ClientCommand {
     @Override
     int run(OperatorClient client) {
         WhatIfRequest request = WhatIfRequest.newBuilder()
+                .setLink(figure.link())
                 .addBudgets(figure.entry())
                 .setAtWallMs(ClusterTime.comingWallMs(at, client))
                 .setSource(source == null ? "" : source)

@@ -74,6 +74,9 @@ public final class WhyCommand extends HistoryCommand {
                             + tier(place))
                     .line("Link: " + place.getLink());
         }
+        if (place.getWayCount() > 0) {
+            screen.line("Way: uplink > " + String.join(" > ", place.getWayList()));
+        }
         screen.line(viewer.getExplanation());
         if (place.getTiersCount() > 0) {
             screen.gap()

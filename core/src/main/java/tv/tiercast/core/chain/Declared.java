@@ -1,12 +1,10 @@
 package tv.tiercast.core.chain;
 
-import java.util.List;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.chain.DeclaredBudget;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
@@ -28,9 +26,13 @@ public record Declared(DeclaredBudget message) {
         return message.getRevision();
     }
 
-    /** A budget that has nothing else. */
+    /** A budget that has nothing else. It lists those of all links together, so it has no figure of its own. */
     public Budget asBudget() {
-        return joinedWith(Budget.getDefaultInstance());
+        return Budget.newBuilder()
+                .setRevision(revision())
+                .addAllDeclarations(message.getDeclarationsList())
+                .addAllRefused(message.getRefusedList())
+                .build();
     }
 
     /** See {@link Budgets#takeOrRefuse}. */
@@ -38,54 +40,12 @@ public record Declared(DeclaredBudget message) {
         return revised(Budgets.takeOrRefuse(asBudget(), declaration));
     }
 
-    /** The same for a link of the site's tree. The uplink's name is empty. */
-    public Declared declare(String link, Declaration declaration) {
-        return link.isEmpty() ? declare(declaration) : with(link, ofLink(link).declare(declaration));
-    }
-
-    /** Those of a link below the uplink. They go by its name alone, so they hold wherever a change of the network puts it. */
-    public Declared ofLink(String link) {
-        return new Declared(message.getLinksOrDefault(link, DeclaredBudget.getDefaultInstance()));
-    }
-
     public Declared expire(long wallMs) {
-        Declared next = revised(Budgets.expire(asBudget(), wallMs));
-        for (String link : message.getLinksMap().keySet()) {
-            next = next.with(link, ofLink(link).expire(wallMs));
-        }
-        return next;
+        return revised(Budgets.expire(asBudget(), wallMs));
     }
 
-    private Declared with(String link, Declared own) {
-        return own.equals(ofLink(link))
-                ? this
-                : new Declared(message.toBuilder()
-                        .setRevision(revision() + 1)
-                        .putLinks(link, own.message.toBuilder().clearRevision().build())
-                        .build());
-    }
-
-    /** A budget with these links, and with what is declared for those that are new to it. */
-    Budget withLinks(Budget budget, List<LinkConfig> links) {
-        return LinkBudgets.configsOf(budget).equals(links) || budget.getRevision() > revision()
-                ? LinkBudgets.withLinks(budget, links)
-                : onLinksOf(LinkBudgets.withLinks(budget, links));
-    }
-
-    private Budget onLinksOf(Budget site) {
-        return LinkBudgets.changed(
-                site,
-                (link, budget) ->
-                        LinkBudgets.underEntry(link, ofLink(link.getName()).joinedWith(budget)));
-    }
-
-    /** What a budget would allow with these declarations in place of its own. No step but an early cut is stored above it. */
-    public long limitKbps(Budget ledgers) {
-        return Budgets.effectiveKbps(underShareOf(ledgers));
-    }
-
-    /** The same for every link. */
-    LinkKbps limits(Budget ledgers) {
+    /** What a budget's links would allow with these declarations in place of their own. No step but an early cut is stored above it. */
+    public LinkKbps limits(Budget ledgers) {
         return LinkKbps.allowedBy(underShareOf(ledgers));
     }
 
@@ -108,17 +68,13 @@ public record Declared(DeclaredBudget message) {
     }
 
     private Budget underShareOf(Budget ledgers) {
-        return Budgets.withTvShare(onLinksOf(joinedWith(ledgers)), Budgets.tvShare(ledgers));
-    }
-
-    private Budget joinedWith(Budget sites) {
-        return sites.toBuilder()
+        Budget revised = ledgers.toBuilder()
                 .setRevision(revision())
-                .clearDeclarations()
-                .addAllDeclarations(message.getDeclarationsList())
                 .clearRefused()
                 .addAllRefused(message.getRefusedList())
                 .build();
+        return Budgets.withTvShare(
+                LinkBudgets.withDeclarations(revised, message.getDeclarationsList()), Budgets.tvShare(ledgers));
     }
 
     /** With the declarations of this budget. */
@@ -129,9 +85,8 @@ public record Declared(DeclaredBudget message) {
     private Declared numbered(Budget budget, long revision) {
         return new Declared(DeclaredBudget.newBuilder()
                 .setRevision(revision)
-                .addAllDeclarations(budget.getDeclarationsList())
+                .addAllDeclarations(LinkBudgets.declarations(budget))
                 .addAllRefused(budget.getRefusedList())
-                .putAllLinks(message.getLinksMap())
                 .build());
     }
 }

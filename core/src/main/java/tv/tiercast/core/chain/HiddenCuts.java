@@ -1,10 +1,11 @@
 package tv.tiercast.core.chain;
 
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.EndedCut;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
@@ -18,7 +19,7 @@ public final class HiddenCuts {
      * @param delivered its viewers with a number above {@code tableVersion} were moved by a fallback
      */
     static ChainStep addTo(ChainStep step, Ledger opened, Ledger delivered, long tableVersion) {
-        if (delivered.size() == 0 || delivered.budgetKbps() >= opened.budgetKbps()) {
+        if (delivered.size() == 0 || !isBelow(delivered.budget(), opened)) {
             return step;
         }
         EndedCut.Builder cut = EndedCut.newBuilder().setBudget(delivered.budget());
@@ -40,7 +41,7 @@ public final class HiddenCuts {
 
     /** What the cut did to this ledger, for display; null if that shows it already. It only lowers, whatever the site says. */
     public static @Nullable SiteRecord over(Ledger before, EndedCut cut) {
-        if (!cut.hasBudget() || Budgets.effectiveKbps(cut.getBudget()) >= before.budgetKbps()) {
+        if (!cut.hasBudget() || !isBelow(cut.getBudget(), before)) {
             return null;
         }
         SiteRecord.Builder record =
@@ -62,5 +63,9 @@ public final class HiddenCuts {
             }
         }
         return record.build();
+    }
+
+    private static boolean isBelow(Budget cut, Ledger ledger) {
+        return LinkKbps.allowedBy(ledger.budget()).isAbove(LinkKbps.allowedBy(cut));
     }
 }

@@ -49,8 +49,24 @@ final class Opening {
         tableVersion = table.version();
         logged = stored == null ? null : stored.end();
         standbysCut = source.sure().equals(delivered) && delivered.version() > table.version()
-                ? table.uplink().setCutKbps(delivered.budgetKbps()).build()
+                ? cutBetween(table, delivered)
                 : UnheardCut.getDefaultInstance();
+    }
+
+    private static UnheardCut cutBetween(Ledger table, Ledger fallenBack) {
+        UnheardCut.Builder cut = table.uplink().setCutKbps(fallenBack.budgetKbps());
+        for (int link = 1; link < table.tree().size(); link++) {
+            if (fallenBack.budgetKbps(link) < table.loadKbps(link)) {
+                cut.putLinks(
+                        table.tree().name(link),
+                        UnheardCut.newBuilder()
+                                .setCutKbps(fallenBack.budgetKbps(link))
+                                .setBudgetKbps(table.budgetKbps(link))
+                                .setLoadKbps(table.loadKbps(link))
+                                .build());
+            }
+        }
+        return cut.build();
     }
 
     OpeningSource source() {

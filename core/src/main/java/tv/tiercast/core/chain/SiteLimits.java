@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.FavouredChannels;
 import tv.tiercast.core.lineup.Lineup;
@@ -83,7 +84,7 @@ final class SiteLimits {
                     LinkTerms.of(ledger, settings));
         }
         Budget budget =
-                world.withOwnFacts(declared.withLinks(declared.under(known.terms, ledger.budget()), known.links));
+                world.withOwnFacts(LinkBudgets.withLinks(declared.under(known.terms, ledger.budget()), known.links));
         budget = favouredUnder(settings).applyTo(budget);
         return withReading(TierFacts.applyTo(budget, world.foundTiers(), settings.catalog(), world.wallMs()), false);
     }

@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Tenure.Outcome;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
@@ -92,7 +94,7 @@ public final class SiteSteward {
                 .setOpener(table.owner().getClockId())
                 .setVersion(table.version())
                 .setConfigVersion(table.configVersion())
-                .addAllDeclarations(table.budget().getDeclarationsList())
+                .addAllDeclarations(LinkBudgets.declarations(table.budget()))
                 .build();
     }
 
@@ -142,6 +144,12 @@ public final class SiteSteward {
     /** Whether the site delivers more than the newest reading or revision allows. */
     public boolean isOverloaded() {
         return parts.limits().isOverloaded(delivered());
+    }
+
+    /** What those links carry that {@link #isOverloaded are overloaded}. */
+    public long overloadedKbps() {
+        return LinkKbps.carriedBy(delivered())
+                .sumAbove(parts.limits().maxLoads(delivered().budget()));
     }
 
     /** What would keep a cut from being made without the controllers. */

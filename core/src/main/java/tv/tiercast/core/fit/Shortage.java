@@ -1,8 +1,12 @@
 package tv.tiercast.core.fit;
 
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.site.ShortageCount;
 
 /**
@@ -55,15 +59,23 @@ public record Shortage(int lowered, boolean binding, int withoutTier) {
         return new Shortage(blocked > 0 || recovering ? blocked + delayed : 0, blocked > 0, withoutTier);
     }
 
-    /** Tells in constant time whether it is worth looking at every viewer. */
+    /** Tells from the totals whether it is worth looking at every viewer. */
     public static boolean isPossible(Lineup lineup, Ledger ledger) {
-        return ledger.rationed() > 0 || ledger.parked() > 0 || isTight(lineup, ledger.budgetKbps(), ledger.loadKbps());
+        return ledger.rationed() > 0
+                || ledger.parked() > 0
+                || isTight(lineup, ledger.budget(), LinkKbps.carriedBy(ledger));
     }
 
-    /** Whether some tier would not fit beside this load. */
-    public static boolean isTight(Lineup lineup, long budgetKbps, long loadKbps) {
-        return ViewerFit.roomKbps(budgetKbps, loadKbps)
-                < lineup.cache(HighestTier.class, HighestTier::of).kbps();
+    /** Whether some tier would not fit beside the load of one of a budget's links. */
+    public static boolean isTight(Lineup lineup, Budget budget, LinkKbps loads) {
+        int highestKbps = lineup.cache(HighestTier.class, HighestTier::of).kbps();
+        for (int link = 0; link < loads.size(); link++) {
+            long budgetKbps = Budgets.effectiveKbps(LinkBudgets.of(budget, link));
+            if (ViewerFit.roomKbps(budgetKbps, loads.kbps(link)) < highestKbps) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public ShortageCount toMessage() {

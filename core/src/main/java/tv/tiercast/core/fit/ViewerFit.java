@@ -1,6 +1,7 @@
 package tv.tiercast.core.fit;
 
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
@@ -50,22 +51,40 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
         for (int tier = ladder.size() - 1; tier >= 0; tier--) {
             if ((options & 1 << tier) != 0 && reaches(ladder.score(device, tier, loss), goal)) {
                 goalKbps = ladder.kbps(tier);
-                carried |= ledger.groups().find(ladder.number(), goalKbps) != Ledger.NONE;
+                boolean open = ledger.carries(LinkTree.UPLINK, ladder.number(), goalKbps);
+                carried |= open && shortLink(lineup, ledger, slot, goalKbps) == Ledger.NONE;
             }
         }
         Obstacle obstacle;
-        int goalCostKbps = lineup.charges().costKbps(ladder.number(), goalKbps);
+
         if (!LinkState.isFresh(link) && !ledger.isRationed(slot)) {
             obstacle = Obstacle.UNMEASURED;
         } else if (carried) {
             obstacle = Obstacle.DELAY;
-        } else if (goalCostKbps > roomKbps(ledger)) {
+        } else if (shortLink(lineup, ledger, slot, goalKbps) != Ledger.NONE) {
             obstacle = Obstacle.BUDGET;
         } else {
             boolean atLimit = ledger.groups().carried(ladder.number()) >= lineup.maxGroups();
             obstacle = atLimit ? Obstacle.GROUP_LIMIT : Obstacle.DELAY;
         }
         return new ViewerFit(score, goal, obstacle, goalKbps);
+    }
+
+    /** The first link on a viewer's way, from its own up, that has no room for a tier of its channel; or {@link Ledger#NONE}. */
+    public static int shortLink(Lineup lineup, Ledger ledger, int slot, int kbps) {
+        int channel = ledger.channel(slot);
+        for (int link = ledger.link(slot);
+                link != Ledger.NONE;
+                link = ledger.tree().parent(link)) {
+            int costKbps = link == LinkTree.UPLINK
+                    ? lineup.charges().costKbps(channel, kbps)
+                    : lineup.charges().wholeKbps(channel, kbps);
+            if (!ledger.carries(link, channel, kbps)
+                    && costKbps > roomKbps(ledger.budgetKbps(link), ledger.loadKbps(link))) {
+                return link;
+            }
+        }
+        return Ledger.NONE;
     }
 
     static boolean hasTier(Lineup lineup, Ledger ledger, int slot) {
@@ -83,11 +102,7 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
         return LinkState.lossPpm(link) / 1e6;
     }
 
-    /** The free uplink, less the hundredth of the budget that a site may hold back. */
-    public static long roomKbps(Ledger ledger) {
-        return roomKbps(ledger.budgetKbps(), ledger.loadKbps());
-    }
-
+    /** What a link has free, less the hundredth of its budget that a site may hold back. */
     static long roomKbps(long budgetKbps, long loadKbps) {
         return Math.max(0, budgetKbps - budgetKbps / 100 - loadKbps);
     }

@@ -263,6 +263,18 @@ public final class Ledger {
         return linkLoads == null || link == LinkTree.UPLINK ? loadKbps() : linkLoads.loadKbps(link);
     }
 
+    /** What it may carry. */
+    public long budgetKbps(int link) {
+        return link == LinkTree.UPLINK ? budgetKbps : Budgets.effectiveKbps(LinkBudgets.of(budget, link));
+    }
+
+    /** Whether a group has a member behind a link. */
+    public boolean carries(int link, int channel, int kbps) {
+        return linkLoads == null || link == LinkTree.UPLINK
+                ? groups.find(channel, kbps) != NONE
+                : linkLoads.carries(link, channel, kbps);
+    }
+
     /** Whether no link carries more than a budget with the same tree allows. */
     public boolean fits(Budget other) {
         return loadKbps() <= Budgets.effectiveKbps(other) && (linkLoads == null || linkLoads.firstOver(other) == NONE);

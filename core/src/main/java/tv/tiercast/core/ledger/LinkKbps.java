@@ -66,6 +66,21 @@ public final class LinkKbps {
         return anyLink(other, (ownKbps, otherKbps, link) -> ownKbps > otherKbps);
     }
 
+    /** The sum of those that are above their limits. */
+    public long sumAbove(LinkKbps limits) {
+        long sumKbps = 0;
+        for (int link = 0; link < size(); link++) {
+            int same = limits.find(name(link), link);
+            sumKbps += same != Ledger.NONE && kbps(link) > limits.kbps(same) ? kbps(link) : 0;
+        }
+        return sumKbps;
+    }
+
+    /** Whether the two differ on any link that both have. */
+    public boolean differsFrom(LinkKbps other) {
+        return anyLink(other, (ownKbps, otherKbps, link) -> ownKbps != otherKbps);
+    }
+
     /** Whether any link that has grown since {@code before} is above its limit. */
     public boolean hasGrownPast(LinkKbps limits, LinkKbps before) {
         return anyLink(limits, (ownKbps, limitKbps, link) -> ownKbps > limitKbps && ownKbps > before.kbps(link));

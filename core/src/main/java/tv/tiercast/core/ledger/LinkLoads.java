@@ -1,6 +1,7 @@
 package tv.tiercast.core.ledger;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.Budget;
 
@@ -54,10 +55,19 @@ public final class LinkLoads {
         return loadsKbps[link];
     }
 
+    /** Not of a preview. */
+    boolean carries(int link, int channel, int kbps) {
+        return takers.containsKey(key(link, channel, kbps));
+    }
+
+    private static long key(int link, int channel, int kbps) {
+        return (long) link << 48 | Charges.key(channel, kbps);
+    }
+
     /** Counts a member in with a step of 1, or out with -1. */
     public void count(int lastLink, int channel, int kbps, int step) {
         for (int link = lastLink; link != LinkTree.UPLINK && kbps > 0; link = tree.parent(link)) {
-            long key = (long) link << 48 | Charges.key(channel, kbps);
+            long key = key(link, channel, kbps);
             int own = takers.addTo(key, step);
             if (own + step == 0) {
                 takers.remove(key);
@@ -70,10 +80,10 @@ public final class LinkLoads {
         }
     }
 
-    /** Whether any link between this one and the uplink carries more than a budget with the same tree allows. */
-    public boolean isOverOnTheWayTo(int lastLink, Budget budget) {
+    /** Whether any link between this one and the uplink carries more than its limit. */
+    public boolean isOverOnTheWayTo(int lastLink, IntToLongFunction limitKbps) {
         for (int link = lastLink; link != LinkTree.UPLINK; link = tree.parent(link)) {
-            if (isOver(link, budget)) {
+            if (loadsKbps[link] > limitKbps.applyAsLong(link)) {
                 return true;
             }
         }

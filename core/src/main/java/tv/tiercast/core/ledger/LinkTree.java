@@ -101,6 +101,19 @@ public final class LinkTree {
         return UPLINK;
     }
 
+    /** The names of the links from below the uplink down to this one. */
+    public List<String> wayTo(int lastLink) {
+        List<String> way = new ArrayList<>();
+        for (int link = lastLink; link != UPLINK; link = parent(link)) {
+            way.add(0, name(link));
+        }
+        return way;
+    }
+
+    public static boolean isName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
     /** Returns what is wrong with it, if anything. */
     private @Nullable String add(LinkConfig link) {
         int parent = named(link.getUnder());
@@ -120,7 +133,7 @@ public final class LinkTree {
         parents.add(parent);
         for (String port : Iterables.concat(List.of(link.getName()), link.getPortsList())) {
             int owner = byPort.getOrDefault(port, configs.size());
-            if (!NAME.matcher(port).matches()) {
+            if (!isName(port)) {
                 return "cannot have the name or port '" + port + "'. That needs 1 to 32 printable ASCII characters,"
                         + " with no space, no star, and no slash at either end";
             }

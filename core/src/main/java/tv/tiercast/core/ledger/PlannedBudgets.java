@@ -48,7 +48,7 @@ public final class PlannedBudgets {
     }
 
     public static boolean isUnderMaintenance(Budget budget) {
-        return budget.getDeclarationsList().stream().anyMatch(one -> one.getMaintenance() && !one.getWithdrawn());
+        return LinkBudgets.declarations(budget).stream().anyMatch(one -> one.getMaintenance() && !one.getWithdrawn());
     }
 
     /** Its mark of maintenance and its note, to follow other words about it. Empty if it has neither. */

@@ -9,11 +9,15 @@ public final class RefusedDemand {
 
     /** One for each viewer that has not got its channel since, and for which there is still no uplink free. */
     public static List<Refusal> of(Ledger ledger, long wallMs) {
-        long freeKbps = ledger.budgetKbps() - ledger.loadKbps();
         return ledger.refusals()
                 .forLackOfRoom(wallMs)
-                .filter(refusal -> refusal.getNeededKbps() > freeKbps && !hasGot(ledger, refusal))
+                .filter(refusal -> refusal.getNeededKbps() > freeKbps(ledger, refusal) && !hasGot(ledger, refusal))
                 .toList();
+    }
+
+    private static long freeKbps(Ledger ledger, Refusal refusal) {
+        int link = Math.max(LinkTree.UPLINK, ledger.tree().named(refusal.getLink()));
+        return ledger.budgetKbps(link) - ledger.loadKbps(link);
     }
 
     private static boolean hasGot(Ledger ledger, Refusal refusal) {

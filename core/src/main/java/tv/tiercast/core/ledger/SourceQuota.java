@@ -15,7 +15,7 @@ import tv.tiercast.protocol.ledger.Declaration;
 public final class SourceQuota {
     /** The live declarations of a site, and as many live link readings. */
     public static final int MAX_SOURCES = 64;
-    /** The live link readings of a site that one token may have. */
+    /** The live readings of one link that one token may have. */
     public static final int MAX_READINGS_PER_TOKEN = 16;
 
     /** How many of the declarations may be planned, so that a calendar leaves room for an urgent cut. */
@@ -106,7 +106,9 @@ public final class SourceQuota {
                 new SourceQuota(
                         "link readings of this token",
                         MAX_READINGS_PER_TOKEN,
-                        other -> other.getLinkReading() && other.getWho().equals(added.getWho())),
+                        other -> other.getLinkReading()
+                                && other.getWho().equals(added.getWho())
+                                && LinkSources.linkOf(other).equals(LinkSources.linkOf(added))),
                 new SourceQuota("link readings", MAX_SOURCES, Declaration::getLinkReading));
     }
 

@@ -7,6 +7,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.protocol.config.LinkConfig;
+import tv.tiercast.protocol.ledger.Budget;
 
 /**
  * The links that a site's next record is planned under. They are those of its entry, but as with {@link SiteTerms}, no change parks
@@ -32,6 +33,18 @@ public final class LinkTerms {
         return IntStream.range(1, tree.size())
                 .mapToObj(link -> allowing(links.get(link - 1), Math.min(loadsKbps[link], lowestKbps[link])))
                 .toList();
+    }
+
+    /** What controllers expect a site to have, without a look at its viewers. A rate is the ledger's until the site has changed it. */
+    public static List<LinkConfig> foreseen(Budget ledgers, SiteTerms.Wanted wanted) {
+        List<LinkConfig> present = LinkBudgets.configsOf(ledgers);
+        List<LinkConfig> links =
+                wanted.entry() == null ? present : wanted.entry().getLinksList();
+        return withoutRates(links).equals(withoutRates(present)) ? present : links;
+    }
+
+    private static List<LinkConfig> withoutRates(List<LinkConfig> links) {
+        return links.stream().map(link -> link.toBuilder().clearKbps().build()).toList();
     }
 
     private static int lowestKbps(Ledger ledger, int slot, Lineup lineup) {

@@ -1,12 +1,18 @@
 package tv.tiercast.core.plan;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
@@ -96,7 +102,41 @@ public final class Offline {
      * admitted. Their links are not known, and are taken to be good.
      */
     public static Offline of(Lineup lineup, Ledger ledger, int[] links, List<Refusal> refused) {
+        return of(lineup, audienceOf(lineup, ledger, links, refused, new IntArrayList()));
+    }
+
+    /** The {@link #needKbps} of each link below the uplink, by its number. Where nobody behind it is short, that is its load. */
+    public static long[] needsKbps(Lineup lineup, Ledger ledger, int[] links, List<Refusal> refused) {
+        LinkTree tree = ledger.tree();
+        IntList lastLinks = new IntArrayList();
+        List<Viewer> audience = audienceOf(lineup, ledger, links, refused, lastLinks);
+        ListMultimap<Integer, Viewer> behind = ArrayListMultimap.create();
+        boolean[] isShort = new boolean[tree.size()];
+        for (int i = 0; i < audience.size(); i++) {
+            boolean wants = i >= ledger.size()
+                    || ledger.isRationed(i)
+                    || ledger.kbps(i) == 0
+                    || ledger.channel(i) != audience.get(i).channel();
+            for (int link = lastLinks.getInt(i); link != LinkTree.UPLINK; link = tree.parent(link)) {
+                behind.put(link, audience.get(i));
+                isShort[link] |= wants;
+            }
+        }
+        long[] kbps = new long[tree.size()];
+        for (int link = 1; link < kbps.length; link++) {
+            long unreservedKbps = isShort[link]
+                    ? of(lineup, behind.get(link)).needKbps() - lineup.charges().reservedKbps()
+                    : 0;
+            kbps[link] = Math.max(ledger.loadKbps(link), unreservedKbps);
+        }
+        return kbps;
+    }
+
+    /** @param lastLinks gets each one's place in the site's tree */
+    private static List<Viewer> audienceOf(
+            Lineup lineup, Ledger ledger, int[] links, List<Refusal> refused, IntList lastLinks) {
         List<Viewer> audience = audienceOf(lineup, ledger, links);
+        IntStream.range(0, ledger.size()).map(ledger::link).forEach(lastLinks::add);
         for (Refusal refusal : refused) {
             int device = lineup.device(refusal.getDevice());
             if (device < 0) {
@@ -106,11 +146,12 @@ public final class Offline {
             int slot = ledger.slotOf(refusal.getViewer());
             if (slot == Ledger.NONE) {
                 audience.add(wish);
+                lastLinks.add(Math.max(LinkTree.UPLINK, ledger.tree().named(refusal.getLastLink())));
             } else {
                 audience.set(slot, wish);
             }
         }
-        return of(lineup, audience);
+        return audience;
     }
 
     private static List<Viewer> audienceOf(Lineup lineup, Ledger ledger, int[] links) {

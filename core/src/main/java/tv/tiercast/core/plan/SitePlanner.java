@@ -302,7 +302,7 @@ public final class SitePlanner {
 
     private static void repair(Occasion now, Draft draft, SiteHolds holds) {
         UnheardCut opening = now.work.opening();
-        if (opening != null && opening.getCutKbps() < opening.getLoadKbps()) {
+        if (opening != null && (opening.getCutKbps() < opening.getLoadKbps() || opening.getLinksCount() > 0)) {
             holds.followFallback(opening);
             holds.noteShortage();
         }

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.KeptSite;
@@ -76,7 +77,8 @@ class ChainKeeperTest extends ScriptedChain {
 
         assertThat(shard.end().contains(newcomer.id)).isTrue();
         assertThat(shard.base().contains(newcomer.id)).isFalse();
-        assertThat(shard.keeper.declared().limitKbps(shard.end().budget())).isEqualTo(1_000);
+        assertThat(shard.keeper.declared().limits(shard.end().budget()).kbps(LinkTree.UPLINK))
+                .isEqualTo(1_000);
         assertThat(shard.keeper.isInForce(revision)).isFalse();
         assertThat(shard.keeper.isInForce(revision - 1)).isTrue();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
@@ -18,7 +19,9 @@ class DeclaredTest {
         Declared cut = first.declare(declaration(1, 3_000).setExpiresWallMs(500).build());
         List<Declared> revisions = List.of(first, cut, cut.expire(500));
 
-        assertThat(revisions).extracting(one -> one.limitKbps(SITES)).containsExactly(8_000L, 3_000L, 8_000L);
+        assertThat(revisions)
+                .extracting(one -> one.limits(SITES).kbps(LinkTree.UPLINK))
+                .containsExactly(8_000L, 3_000L, 8_000L);
         assertThat(revisions).extracting(Declared::revision).containsExactly(1L, 2L, 3L);
     }
 
@@ -34,7 +37,7 @@ class DeclaredTest {
         Declared read = first.declare(
                 declaration(1, 1_000).setLinkReading(true).setUplinkKbps(5_000).build());
 
-        assertThat(read.limitKbps(SITES)).isEqualTo(4_000);
+        assertThat(read.limits(SITES).kbps(LinkTree.UPLINK)).isEqualTo(4_000);
         assertThat(Budgets.effectiveKbps(read.into(SITES))).isEqualTo(4_000);
     }
 

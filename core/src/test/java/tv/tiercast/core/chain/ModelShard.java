@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkSources;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.DeclaredBudget;
@@ -56,7 +57,9 @@ final class ModelShard {
                 .setSequence(++sequence)
                 .setKbps(kbps)
                 .build();
-        Declared declared = keeper.revise(last -> last.declare(link, declaration));
+        Declared declared = keeper.revise(last -> last.declare(declaration.toBuilder()
+                .setSource(LinkSources.named(declaration.getSource(), link))
+                .build()));
         declaredByLink.put(link, kbps);
         site.time.tell("declared", link, kbps, "as revision", declared.revision());
         announce();

@@ -40,6 +40,7 @@ final class Fanout implements Holdings {
     private long wallMs;
     private PortRates portRates = PortRates.NONE;
     private OptionalLong capacityKbps = OptionalLong.empty();
+    private Map<String, Long> branchCapacitiesKbps = Map.of();
 
     // The budget before the last cut, and until when that cut's handoffs may last.
     private long uncutKbps;
@@ -144,11 +145,16 @@ final class Fanout implements Holdings {
         return deliver(changed, nowUs);
     }
 
-    LongList setCapacity(OptionalLong kbps, long nowUs) {
+    /** @param branchesKbps by name, for the links below the uplink that have a reading */
+    LongList setCapacity(OptionalLong kbps, Map<String, Long> branchesKbps, long nowUs) {
         traffic.advance(nowUs);
         capacityKbps = kbps;
+        branchCapacitiesKbps = branchesKbps;
         LongList changed = new LongArrayList();
         makeRoom(changed, nowUs);
+        if (!branchesKbps.isEmpty()) {
+            grant(new ArrayList<>(), changed, nowUs);
+        }
         return deliver(changed, nowUs);
     }
 
@@ -311,7 +317,7 @@ final class Fanout implements Holdings {
 
     /** First ends those whose room on a port the table now needs. */
     private void grant(List<Handoff> wanted, LongList changed, long nowUs) {
-        PortLoads ports = new PortLoads(portRates, ledger, handoffs);
+        PortLoads ports = new PortLoads(portRates, ledger, handoffs, branchCapacitiesKbps);
         for (Handoff handoff : ports.hasLimits() ? handoffs.all() : List.<Handoff>of()) {
             if (ports.evict(handoff)) {
                 end(handoff, changed);

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.InstallValidator;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.forwarder.Counters;
@@ -28,8 +31,10 @@ import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.forwarder.Watch;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.vitals.NodeVitals;
@@ -50,6 +55,7 @@ final class ForwardedSite {
     private final ForwarderOutbox outbox;
     private final SiteAgents colleagues;
     private final SiteReadings readings;
+    private final BranchReadings branches;
     private final MonitorWatch monitors;
     private final OwnReading own;
     private final InferredReading inferred;
@@ -82,9 +88,12 @@ final class ForwardedSite {
         this.fanout = delivered.fanout();
         this.outbox = outbox;
         this.savedVersion = saved.ledger().version();
-        this.readings = new SiteReadings(saved.readings(), delivered.ledger().budget());
-        this.capacity = readings.capacity();
-        this.monitors = new MonitorWatch(!readings.isEmpty() && !readings.has(OwnReading.NAME), nowUs);
+        this.readings = new SiteReadings(
+                saved.readings().toBuilder().clearLinks().build(),
+                delivered.ledger().budget());
+        this.branches = new BranchReadings(saved.readings(), delivered.ledger().budget(), nowUs);
+        this.capacity = branches.addTo(readings.capacity());
+        this.monitors = new MonitorWatch("the uplink", !readings.isEmpty() && !readings.has(OwnReading.NAME), nowUs);
         this.own = new OwnReading(readings, saved.ledger().version() == 0, nowUs);
         this.inferred = new InferredReading(readings);
         this.colleagues = new SiteAgents(id, outbox, pulses);
@@ -114,8 +123,13 @@ final class ForwardedSite {
         return fanout.spareKbps(nowUs);
     }
 
-    SiteReadings readings() {
-        return readings;
+    boolean areReadingsSaved() {
+        return readings.isSaved() && branches.areSaved();
+    }
+
+    /** All that a restart needs of them. The caller logs it. */
+    SavedReadings saveReadings() {
+        return branches.saveWith(readings.save());
     }
 
     OwnReading ownReading() {
@@ -206,8 +220,11 @@ final class ForwardedSite {
         }
         if (sent.hasSnapshot() && sent.getSnapshot().getVersion() > numberBefore && wasReloaded) {
             readings.onRestored(delivered.ledger().budget(), sent.getSnapshot().getVersion(), sent.getRestores());
+            branches.onRestored(
+                    delivered.ledger().budget(), sent.getSnapshot().getVersion(), sent.getRestores(), nowUs);
         }
         readings.onTable(delivered.ledger().budget());
+        branches.onTable(delivered.ledger().budget(), !reloaded, nowUs);
         followReadings(nowUs);
     }
 
@@ -247,6 +264,7 @@ final class ForwardedSite {
     void open(Link agent, Open open, long epoch, ByteString note, long nowUs) {
         if (reloaded) {
             own.onHandedBack(open);
+            branches.onHandedBack(open, delivered.committed(), nowUs);
             readings.onHandedBack(
                     open.getReadings(),
                     open.getHaveVersion(),
@@ -314,6 +332,7 @@ final class ForwardedSite {
     void forget(Link closed, long nowUs) {
         monitors.onClose(closed, nowUs);
         readings.onHeard(closed, false);
+        branches.onClose(closed, nowUs);
         late.forget(closed);
         agents.remove(closed);
         colleagues.forget(closed);
@@ -324,38 +343,60 @@ final class ForwardedSite {
     void onQuiet(Link link, boolean quiet, long nowUs) {
         monitors.onQuiet(link, quiet);
         readings.onHeard(link, !quiet);
+        branches.onQuiet(link, quiet);
         followReadings(nowUs);
     }
 
     /** Returns whether the reading came in time. It takes effect in {@link #followReadings}. */
     boolean onReading(Link monitor, LinkCapacity reading, long nowUs, long wallMs) {
-        if (late.isOvertaken(monitor, reading, nowUs)) {
-            monitors.onReading(
+        String link = reading.getLink();
+        Budget table = delivered.ledger().budget();
+        if (!link.isEmpty() && (!LinkTree.isName(link) || (!reloaded && LinkBudgets.named(table, link) == null))) {
+            outbox.add(
                     monitor,
-                    reading.toBuilder().setDoubt("its readings arrive too late").build(),
-                    nowUs);
+                    event().setRejected(Rejected.newBuilder()
+                            .setCause(Rejected.Cause.MALFORMED)
+                            .setDetail("it has no link '" + Ascii.truncate(link, 40, "...") + "'")));
             return false;
         }
+        if (late.isOvertaken(monitor, reading, nowUs)) {
+            LinkCapacity doubted =
+                    reading.toBuilder().setDoubt("its readings arrive too late").build();
+            if (link.isEmpty()) {
+                monitors.onReading(monitor, doubted, nowUs);
+            } else {
+                branches.onDoubt(monitor, doubted, table, nowUs);
+            }
+            return false;
+        }
+        SiteReadings taken = link.isEmpty()
+                ? onUplinkReading(monitor, reading, nowUs, wallMs)
+                : branches.onReading(monitor, reading, table, nowUs, wallMs);
+        if (taken != null && taken.tvKbps(reading) < reading.getKbps()) {
+            outbox.add(monitor, event().setCapacity(LinkCapacity.newBuilder().setKbps(taken.tvKbps(reading))));
+        }
+        return taken != null;
+    }
+
+    private SiteReadings onUplinkReading(Link monitor, LinkCapacity reading, long nowUs, long wallMs) {
         monitors.onReading(monitor, reading, nowUs);
         readings.onReading(monitor, monitor.peer().name(), reading, wallMs);
         own.onMonitor(reading, nowUs);
         own.review(nowUs, wallMs);
-        if (readings.tvKbps(reading) < reading.getKbps()) {
-            outbox.add(monitor, event().setCapacity(LinkCapacity.newBuilder().setKbps(readings.tvKbps(reading))));
-        }
-        return true;
+        return readings;
     }
 
     boolean hasNewCapacity() {
-        return !readings.capacity().equals(capacity);
+        return !branches.addTo(readings.capacity()).equals(capacity);
     }
 
     /** Fits the handoffs to the lowest reading, and tells the agents, if it has changed. */
     void followReadings(long nowUs) {
         if (hasNewCapacity()) {
             CutStage.READ.reachedBy(id);
-            capacity = readings.capacity();
-            LongList changed = fanout.setCapacity(SiteReadings.kbpsOf(capacity), nowUs);
+            capacity = branches.addTo(readings.capacity());
+            LongList changed =
+                    fanout.setCapacity(SiteReadings.kbpsOf(capacity), BranchReadings.kbpsOf(capacity), nowUs);
             agents.forEach(agent -> outbox.add(agent, event().setCapacity(capacity)));
             if (!changed.isEmpty()) {
                 announce(changed, List.of(), nowUs, 0);
@@ -364,13 +405,13 @@ final class ForwardedSite {
     }
 
     /** Answers a withdrawal that has been through the log. */
-    void confirmWithdrawal(Link monitor, @Nullable IOException failure) {
+    void confirmWithdrawal(Link monitor, String link, @Nullable IOException failure) {
         if (failure == null) {
             outbox.add(
                     monitor,
                     event().setCapacity(LinkCapacity.newBuilder()
                             .setWithdraws(true)
-                            .addAllRunning(readings.monitors(true))));
+                            .addAllRunning(link.isEmpty() ? readings.monitors(true) : branches.runningMonitors(link))));
         } else {
             outbox.add(
                     monitor,
@@ -416,13 +457,13 @@ final class ForwardedSite {
     }
 
     void sendCounters(LongSupplier clockUs, NodeVitals ofProcess) {
-        NodeVitals vitals = Readouts.vitals(fanout, ofProcess)
+        NodeVitals.Builder vitals = Readouts.vitals(fanout, ofProcess)
                 .addAllAttached(monitors.releases())
                 .addAllConcerns(monitors.refusedKeys())
                 .addAllConcerns(own.concerns())
                 .addAllConcerns(inferred.concerns())
-                .addAllConcerns(monitors.review(readings.monitors(false), clockUs.getAsLong()))
-                .build();
+                .addAllConcerns(monitors.review(readings.monitors(false), clockUs.getAsLong()));
+        branches.describeIn(vitals, clockUs.getAsLong());
         Counters whole = Readouts.counters(fanout, clockUs, isWatchedFor(Watch::getGroupCounters))
                 .build();
         Counters total = whole.toBuilder().clearGroups().build();

@@ -317,7 +317,7 @@ final class ForwarderLane {
         if (reading.getWithdraws()) {
             entries.add(readingsEntry(site));
             TableLog writtenTo = log;
-            answers.add(() -> site.confirmWithdrawal(monitor, writtenTo.failure()));
+            answers.add(() -> site.confirmWithdrawal(monitor, reading.getLink(), writtenTo.failure()));
         }
     }
 
@@ -330,8 +330,8 @@ final class ForwarderLane {
     private TableEntry entry(ForwardedSite site, Install install) {
         Install whole = wholeInLog.add(site.id()) ? site.validator().checkpoint() : install;
         Install.Builder logged = whole.toBuilder().clearSavedReadings().setAwaitsSwitch(site.awaitsSwitch(whole));
-        if (SavedTable.needsReadings(logged.build()) || !site.readings().isSaved()) {
-            logged.setSavedReadings(site.readings().save());
+        if (SavedTable.needsReadings(logged.build()) || !site.areReadingsSaved()) {
+            logged.setSavedReadings(site.saveReadings());
         }
         return TableEntry.of(site.id(), logged.build());
     }
@@ -393,7 +393,7 @@ final class ForwarderLane {
                 reviewOwnReading(site);
                 site.sendCounters(() -> nowAt(site), ports.addTo(vitalsOf(site, nowUs), site.id()));
                 // Not at each change, or a cut's fallback would wait behind that sync.
-                if (!site.readings().isSaved()) {
+                if (!site.areReadingsSaved()) {
                     followLog();
                     afterSaving(List.of(readingsEntry(site)), List.of());
                 }

@@ -23,11 +23,13 @@ final class MonitorWatch {
 
     private final Map<Link, Report> monitors = new LinkedHashMap<>(0);
     private final Set<Link> quiet = new HashSet<>(0);
+    private final String subject;
     private boolean expected;
     private long watchedUs;
 
     /** @param expected whether the saved table holds a reading */
-    MonitorWatch(boolean expected, long nowUs) {
+    MonitorWatch(String subject, boolean expected, long nowUs) {
+        this.subject = subject;
         this.expected = expected;
         this.watchedUs = nowUs;
     }
@@ -102,8 +104,8 @@ final class MonitorWatch {
         }
         return List.of(Concern.newBuilder()
                 .setName(Concerns.MONITOR_SILENT)
-                .setDetail(cause + ", so for " + (nowUs - watchedUs) / 1_000_000
-                        + " s a cut of the uplink would have gone unseen")
+                .setDetail(cause + ", so for " + (nowUs - watchedUs) / 1_000_000 + " s a cut of " + subject
+                        + " would have gone unseen")
                 .build());
     }
 }

@@ -28,11 +28,13 @@ final class PortLoads {
     private final Ledger table;
 
     private final @Nullable LinkLoads links;
+    private final Map<String, Long> capacitiesKbps;
     private final Handoffs running;
     private final Map<String, Port> byName = new HashMap<>();
     private final Object2IntOpenHashMap<String> screensByPort = new Object2IntOpenHashMap<>(0);
 
-    PortLoads(PortRates rates, Ledger table, Handoffs running) {
+    PortLoads(PortRates rates, Ledger table, Handoffs running, Map<String, Long> capacitiesKbps) {
+        this.capacitiesKbps = capacitiesKbps;
         this.rates = rates;
         this.table = table;
 
@@ -64,12 +66,17 @@ final class PortLoads {
     boolean evict(Handoff handoff) {
         List<Port> ports = portsOf(handoff);
         boolean overfull = ports.stream().anyMatch(port -> port.roomKbps < 0)
-                || (links != null && links.isOverOnTheWayTo(linkOf(handoff), table.budget()));
+                || (links != null && links.isOverOnTheWayTo(linkOf(handoff), this::limitKbps));
         if (overfull) {
             ports.forEach(port -> port.count(handoff.group(), -1));
             countOnLinks(handoff, -1);
         }
         return overfull;
+    }
+
+    private long limitKbps(int link) {
+        return Math.min(
+                table.budgetKbps(link), capacitiesKbps.getOrDefault(table.tree().name(link), Long.MAX_VALUE));
     }
 
     private void countOnLinks(Handoff handoff, int step) {

@@ -3,6 +3,7 @@ package tv.tiercast.forwarder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.Budgets;
@@ -35,7 +36,7 @@ class PlannedRoomTest {
         Budget fitting = PlannedBudgets.at(START_MS - 1, planned);
 
         assertThat(roomKbpsUnder(Budgets.take(fitting, declared("noc", 5_000)))).isEqualTo(5_000);
-        fanout.setCapacity(OptionalLong.of(4_000), 0);
+        fanout.setCapacity(OptionalLong.of(4_000), Map.of(), 0);
         assertThat(fanout.roomKbps()).isEqualTo(4_000);
     }
 

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.BudgetAnswer;
 import tv.tiercast.api.model.BudgetOutcome;
@@ -25,6 +24,8 @@ import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkSources;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.BadInputException;
@@ -34,6 +35,13 @@ import tv.tiercast.runtime.SiteSet;
 public final class BudgetCalls {
     private static final long LONGEST_S = TimeUnit.DAYS.toSeconds(366);
     private static final long READING_VALID_S = 120;
+
+    /** What an outcome is about. */
+    private record Target(int site, String link) {
+        static Target ofEntry(int position) {
+            return new Target(-1 - position, "");
+        }
+    }
 
     private final Backend backend;
 
@@ -45,7 +53,8 @@ public final class BudgetCalls {
         Declaration common = PlannedWork.named(
                 common(request.getSource(), "operator", request.getSequence(), request.getExpiresInS()), request);
         SiteIndex index = backend.index();
-        Map<Integer, OptionalLong> figures = BudgetTargets.resolve(request.getBudgetsList(), index);
+        NamedLink link = new NamedLink(request.getLink());
+        Map<Integer, OptionalLong> figures = BudgetTargets.resolve(request.getBudgetsList(), index, link);
         if (request.getBudgetsCount() == 0 && !request.getDryRun()) {
             throw new BadInputException("'budgets' needs at least one entry");
         }
@@ -54,26 +63,29 @@ public final class BudgetCalls {
                 .hashBytes(request.toBuilder().setSequence(sequence).build().toByteArray())
                 .asLong();
         Declaration signed = common.toBuilder()
+                .setSource(link.ofSource(common.getSource()))
                 .setWho(who)
                 .setToken(request.getDryRun() ? 0 : backend.tokenId(who))
                 .build();
-        Map<Integer, BudgetOutcome> outcomes = new LinkedHashMap<>();
+        Map<Target, BudgetOutcome> outcomes = new LinkedHashMap<>();
         List<SiteDeclaration> declarations = new ArrayList<>();
         Map<Integer, Turn> given = Turn.given(request.getBudgetsList());
         given.values().forEach(turn -> checkSequence(turn.sequence()));
         Supplier<IntFunction<@Nullable Turn>> next =
-                Suppliers.memoize(() -> Turn.next(backend, common.getSource(), figures.keySet()));
+                Suppliers.memoize(() -> Turn.next(backend, signed.getSource(), figures.keySet()));
         SiteSet inDoubt = SiteOrigins.inDoubt(backend.settings());
         Set<Integer> relative =
                 inDoubt.size() == 0 ? Set.of() : BudgetTargets.relative(request.getBudgetsList(), index);
-        Map<Integer, Double> plannedShares =
-                request.getStartsWallMs() == 0 ? Map.of() : BudgetTargets.shares(request.getBudgetsList(), index);
+        Map<Integer, Double> plannedShares = request.getStartsWallMs() == 0 || !link.isUplink()
+                ? Map.of()
+                : BudgetTargets.shares(request.getBudgetsList(), index);
         figures.forEach((site, kbps) -> {
+            Target target = new Target(site, link.name());
             String objection = inDoubt.contains(site) && relative.contains(site)
                     ? "it has yet to report its uplink after a restore or a recovery, so give a rate for it"
-                    : BudgetTargets.objection(index.site(site), kbps);
+                    : link.objection(index.site(site), kbps);
             if (objection != null) {
-                outcomes.put(site, refused(site, objection));
+                outcomes.put(target, refused(target, objection));
                 return;
             }
             // A call's withdrawals are an entry of their own in the audit trail.
@@ -89,9 +101,9 @@ public final class BudgetCalls {
                             .setWithdrawn(true)
                             .clearExpiresWallMs()
                             .clearLastsMs();
-            BudgetOutcome.Builder outcome = outcome(site, State.DRY_RUN)
+            BudgetOutcome.Builder outcome = outcome(target, State.DRY_RUN)
                     .setBudgetKbps(kbps.orElse(0))
-                    .setNormalKbps(Budgets.baseKbps(index.site(site)))
+                    .setNormalKbps(Budgets.baseKbps(link.entryAt(index.site(site))))
                     .setCall(declaration.getCall());
             if (declaration.getShare() > 0) {
                 outcome.setShare(declaration.getShare());
@@ -99,16 +111,16 @@ public final class BudgetCalls {
             Turn turn = given.get(site);
             if (turn != null && turn.generation() < backend.settings().getGeneration()) {
                 outcomes.put(
-                        site,
+                        target,
                         refused(
-                                site,
+                                target,
                                 "its turn is from before a restore or a recovery; get a new one if the call still holds"));
                 return;
             }
             if (turn == null && request.getSequence() == 0 && request.getDryRun()) {
                 turn = next.get().apply(site);
                 if (turn == null && kbps.isEmpty()) {
-                    outcomes.put(site, outcome.setState(State.UNKNOWN).build());
+                    outcomes.put(target, outcome.setState(State.UNKNOWN).build());
                     return;
                 }
             }
@@ -116,7 +128,7 @@ public final class BudgetCalls {
                 declaration.setSequence(turn.sequence()).setBorrowed(turn.borrowed());
                 outcome.setTurn(turn.text());
             }
-            outcomes.put(site, outcome.build());
+            outcomes.put(target, outcome.build());
             declarations.add(at(site, declaration));
         });
         return commit(common, request.getDryRun() ? List.of() : declarations, outcomes);
@@ -128,49 +140,70 @@ public final class BudgetCalls {
         Declaration common = common(request.getSource(), "monitoring", request.getSequence(), validS);
         Declaration.Builder template = common.toBuilder()
                 .setToken(backend.tokenId(who))
-                .setSource(Budgets.readingOf(common.getSource()))
                 .setLinkReading(true)
                 .setWho(who);
         if (!request.getLapse()) {
             template.setOverdueWallMs(common.getExpiresWallMs()).clearExpiresWallMs();
         }
         SiteIndex index = backend.index();
-        Map<Integer, BudgetOutcome> outcomes = new LinkedHashMap<>();
-        Map<Integer, Long> lowestKbps = new LinkedHashMap<>();
+        Map<Target, BudgetOutcome> outcomes = new LinkedHashMap<>();
+        Map<Target, Long> lowestKbps = new LinkedHashMap<>();
         for (int i = 0; i < request.getReadingsCount(); i++) {
             Reading reading = request.getReadings(i);
-            int number = reading.getSite();
-            SiteConfig site = reading.hasSite() ? index.find(number) : null;
-            // A refusal has a key of its own, so that it neither hides nor is hidden by another reading of its site.
-            int entry = -1 - i;
-            if (!reading.hasSite()) {
-                String error = reading.getError().isEmpty()
-                        ? "readings[" + i + "] needs site and uplink_kbps"
-                        : reading.getError();
-                outcomes.put(entry, refused(0, error).toBuilder().clearSite().build());
-            } else if (site == null || !reading.getError().isEmpty()) {
-                outcomes.put(entry, refused(number, site == null ? index.noSite(number) : reading.getError()));
-            } else if (!reading.getDown() && (!reading.hasUplinkKbps() || reading.getUplinkKbps() < 0)) {
-                outcomes.put(entry, refused(number, "a reading needs uplink_kbps of 0 or more, or \"down\": true"));
+            Target target = new Target(reading.getSite(), reading.getLink());
+            String error = errorOf(reading, i, index);
+            if (error != null) {
+                // A refusal has a key of its own, so that it neither hides nor is hidden by another reading of its
+                // site.
+                BudgetOutcome refusal = refused(target, error);
+                outcomes.put(
+                        Target.ofEntry(i),
+                        reading.hasSite()
+                                ? refusal
+                                : refusal.toBuilder().clearSite().build());
             } else {
                 // A bare zero is taken for a fault of the poller: it would park a whole site that may be well.
-                outcomes.put(number, outcome(number, State.IGNORED).build());
+                outcomes.put(target, outcome(target, State.IGNORED).build());
                 if (reading.getDown() || reading.getUplinkKbps() > 0) {
-                    lowestKbps.merge(number, reading.getDown() ? 0 : Math.round(reading.getUplinkKbps()), Math::min);
+                    lowestKbps.merge(target, reading.getDown() ? 0 : Math.round(reading.getUplinkKbps()), Math::min);
                 }
             }
         }
-        BudgetOutcome first = outcomes.get(-1);
+        BudgetOutcome first = outcomes.get(Target.ofEntry(0));
         if (first != null
                 && outcomes.values().stream().noneMatch(one -> one.hasSite() && index.find(one.getSite()) != null)) {
             throw first.hasSite() ? ApiException.notFound(first.getError()) : new BadInputException(first.getError());
         }
         List<SiteDeclaration> declarations = new ArrayList<>();
-        lowestKbps.forEach((site, kbps) -> declarations.add(at(
-                site,
-                template.setUplinkKbps(kbps)
-                        .setKbps(Budgets.tvKbps((double) kbps, index.site(site).getTvShare())))));
+        lowestKbps.forEach((target, kbps) -> {
+            NamedLink link = new NamedLink(target.link);
+            declarations.add(at(
+                    target.site,
+                    template.setSource(Budgets.readingOf(link.ofSource(common.getSource())))
+                            .setUplinkKbps(kbps)
+                            .setKbps(Budgets.tvKbps(
+                                    (double) kbps,
+                                    link.entryAt(index.site(target.site)).getTvShare()))));
+        });
         return commit(common, declarations, outcomes);
+    }
+
+    private static @Nullable String errorOf(Reading reading, int position, SiteIndex index) {
+        if (!reading.hasSite()) {
+            return reading.getError().isEmpty()
+                    ? "readings[" + position + "] needs site and uplink_kbps"
+                    : reading.getError();
+        }
+        SiteConfig site = index.find(reading.getSite());
+        if (site == null || !reading.getError().isEmpty()) {
+            return site == null ? index.noSite(reading.getSite()) : reading.getError();
+        }
+        if (!reading.getDown() && (!reading.hasUplinkKbps() || reading.getUplinkKbps() < 0)) {
+            return "a reading needs uplink_kbps of 0 or more, or \"down\": true";
+        }
+        return reading.getLink().isEmpty() || LinkTree.isName(reading.getLink())
+                ? new NamedLink(reading.getLink()).absenceAt(site)
+                : "its 'link' cannot be the name of one";
     }
 
     private Declaration common(String source, String usualSource, long sequence, long lastsS) {
@@ -202,17 +235,17 @@ public final class BudgetCalls {
 
     /** The shards' answers fill in those in {@code outcomes}, which has every site of the call in its order. */
     private BudgetAnswer commit(
-            Declaration common, List<SiteDeclaration> declarations, Map<Integer, BudgetOutcome> outcomes) {
+            Declaration common, List<SiteDeclaration> declarations, Map<Target, BudgetOutcome> outcomes) {
         if (!declarations.isEmpty()) {
             Caller.requireWaiting();
         }
-        Set<Integer> planned = declarations.stream()
-                .filter(each -> each.getDeclaration().hasStart())
-                .map(SiteDeclaration::getSite)
-                .collect(Collectors.toSet());
-        for (DeclarationOutcome answer : Backend.await(backend.operator().declare(declarations, Caller.sender()))) {
-            BudgetOutcome.Builder outcome = requireNonNull(outcomes.get(answer.getSite())).toBuilder()
-                    .setState(state(answer.getState(), planned.contains(answer.getSite())))
+        List<DeclarationOutcome> answers = Backend.await(backend.operator().declare(declarations, Caller.sender()));
+        for (int i = 0; i < answers.size(); i++) {
+            DeclarationOutcome answer = answers.get(i);
+            Declaration asked = declarations.get(i).getDeclaration();
+            Target target = new Target(answer.getSite(), LinkSources.linkOf(asked));
+            BudgetOutcome.Builder outcome = requireNonNull(outcomes.get(target)).toBuilder()
+                    .setState(state(answer.getState(), asked.hasStart()))
                     .setVersion(answer.getVersion())
                     .setBudgetKbps(answer.getBudgetKbps())
                     .setCommittedKbps(answer.getCommittedKbps())
@@ -225,7 +258,7 @@ public final class BudgetCalls {
                 outcome.setTurn(Turn.of(answer.getNewest(), backend.settings().getGeneration())
                         .text());
             }
-            outcomes.put(answer.getSite(), outcome.build());
+            outcomes.put(target, outcome.build());
         }
         return BudgetAnswer.newBuilder()
                 .setSource(common.getSource())
@@ -244,12 +277,14 @@ public final class BudgetCalls {
         };
     }
 
-    private static BudgetOutcome.Builder outcome(int site, State state) {
-        return BudgetOutcome.newBuilder().setSite(site).setState(state);
+    private static BudgetOutcome.Builder outcome(Target target, State state) {
+        BudgetOutcome.Builder outcome =
+                BudgetOutcome.newBuilder().setSite(target.site).setState(state);
+        return target.link.isEmpty() ? outcome : outcome.setLink(target.link);
     }
 
-    private static BudgetOutcome refused(int site, String error) {
-        return outcome(site, State.REFUSED).setError(error).build();
+    private static BudgetOutcome refused(Target target, String error) {
+        return outcome(target, State.REFUSED).setError(error).build();
     }
 
     private static SiteDeclaration at(int site, Declaration.Builder declaration) {

@@ -14,6 +14,7 @@ import tv.tiercast.api.model.ListedBudget;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkSources;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -26,7 +27,8 @@ public final class BudgetListing {
                     (ListedBudget one) -> one.getStage() != Stage.STARTED)
             .thenComparingLong(ListedBudget::getStartsWallMs)
             .thenComparing(ListedBudget::getSource)
-            .thenComparing(ListedBudget::getSites);
+            .thenComparing(ListedBudget::getSites)
+            .thenComparing(ListedBudget::getLink);
 
     private record Call(String source, long call, String who, Stage stage) {
         static Call of(SiteDeclaration each) {
@@ -73,8 +75,11 @@ public final class BudgetListing {
         Declaration first = call.get(0).getDeclaration();
         LongSummaryStatistics kbps =
                 call.stream().mapToLong(each -> each.getDeclaration().getKbps()).summaryStatistics();
-        return ListedBudget.newBuilder()
-                .setSource(Budgets.sourceOf(first))
+        ListedBudget.Builder line = ListedBudget.newBuilder();
+        if (!LinkSources.linkOf(first).isEmpty()) {
+            line.setLink(LinkSources.linkOf(first));
+        }
+        return line.setSource(LinkSources.withoutLink(Budgets.sourceOf(first)))
                 .setStage(PlannedBudgets.stageOf(first))
                 .setSites(SiteSet.of(call.stream().mapToInt(SiteDeclaration::getSite))
                         .toString())

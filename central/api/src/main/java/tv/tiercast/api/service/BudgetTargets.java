@@ -8,9 +8,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.BudgetEntry;
-import tv.tiercast.api.wire.Units;
 import tv.tiercast.config.network.NetworkCheck;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.config.SiteConfig;
@@ -28,20 +26,13 @@ final class BudgetTargets {
         }
     }
 
-    /** Why this figure cannot be declared at the site; null if it can. */
-    static @Nullable String objection(SiteConfig site, OptionalLong kbps) {
-        return kbps.orElse(0) > site.getUplinkKbps()
-                ? Units.mbps(kbps.orElse(0)) + " Mbit/s is more than the site's uplink of "
-                        + Units.mbps(site.getUplinkKbps()) + " Mbit/s"
-                : null;
-    }
-
     /** Keeps the order given. An empty figure is a withdrawal. */
-    static Map<Integer, OptionalLong> resolve(List<BudgetEntry> entries, SiteIndex index) {
+    static Map<Integer, OptionalLong> resolve(List<BudgetEntry> entries, SiteIndex index, NamedLink link) {
         Map<Integer, OptionalLong> figures = new LinkedHashMap<>();
         for (int i = 0; i < entries.size(); i++) {
             BudgetEntry entry = entries.get(i);
-            List<SiteConfig> sites = sites(entry, i, index);
+            List<SiteConfig> sites =
+                    sites(entry, i, index).stream().map(link::entryAt).toList();
             double normalSum = 0;
             for (SiteConfig site : sites) {
                 normalSum += (double) Budgets.baseKbps(site);

@@ -26,6 +26,8 @@ import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.lineup.CodecRule;
 import tv.tiercast.core.lineup.InventedAddresses;
 import tv.tiercast.core.lineup.StandingOrders;
@@ -91,21 +93,35 @@ public final class ConfigCalls {
                     && (!sameLineup
                             || !kept.getRegion().equals(site.getRegion())
                             || Budgets.baseKbps(kept) != Budgets.baseKbps(site)
+                            || !kept.getLinksList().equals(site.getLinksList())
                             || kept.getUplinkKbps() != site.getUplinkKbps())) {
                 affected.add(site.getId());
             }
         }
-        return replanner.impact(
+        Impact impact = replanner.impact(
                 present,
                 affected,
                 sameLineup ? present.lineup() : next.lineup(),
                 new BudgetUnder(next, !change.getAllowParking()));
+        for (SiteImpact site : impact.getBySiteList()) {
+            if (site.getViewers() > LinkTree.MAX_VIEWERS
+                    && next.site(site.getSite()).getLinksCount() > 0) {
+                throw new BadInputException("site " + site.getSite() + " has " + site.getViewers()
+                        + " viewers, and a site with links may have " + LinkTree.MAX_VIEWERS);
+            }
+        }
+        return impact;
     }
 
     record BudgetUnder(SiteIndex network, boolean keepsHoldover) implements Replanner.NextBudget {
         @Override
         public String region(SiteSummary site) {
             return network.site(site.getSite()).getRegion();
+        }
+
+        @Override
+        public Budget links(int site, Budget present) {
+            return LinkBudgets.withLinks(present, network.site(site).getLinksList());
         }
 
         @Override

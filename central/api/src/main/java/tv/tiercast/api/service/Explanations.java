@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -18,6 +19,7 @@ import tv.tiercast.protocol.Reasons;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.vitals.ViewerDamage;
 
@@ -136,6 +138,15 @@ final class Explanations {
         return ruling == PriorityOverrides.REVOKED
                 ? " Its tickets are revoked: it may watch on as basic, but neither join nor change channel."
                 : " An override makes it " + Priorities.label(ruling) + ", whatever its ticket says.";
+    }
+
+    static String refusedOnLink(List<Refusal> lately, long viewer) {
+        return lately.stream()
+                .filter(refusal ->
+                        refusal.getViewer() == viewer && !refusal.getLink().isEmpty())
+                .map(refusal -> " Its last request was refused for lack of room on the link " + refusal.getLink() + ".")
+                .findFirst()
+                .orElse("");
     }
 
     /** What the state of its site adds to any explanation. */

@@ -1,7 +1,10 @@
 package tv.tiercast.api.service;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import tv.tiercast.api.model.ToldEvent;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.operator.ViewerEvent;
@@ -28,10 +31,10 @@ final class PastExplanations {
 
     static String words(PastEvent event, SiteIndex index) {
         return switch (event.getKind()) {
-            case BUDGET ->
-                "budget " + (event.getKbps() < event.getFromKbps() ? "cut" : "raised") + " from "
-                        + Units.mbps(event.getFromKbps()) + " to " + Units.mbps(event.getKbps()) + " Mbit/s: "
-                        + event.getDetail();
+            case BUDGET -> "budget " + change(event) + event.getDetail();
+            case LINK_BUDGET -> "budget of the link " + linkOf(event) + " " + change(event) + sourceOfLinks(event);
+            case REFUSED ->
+                ofViewer(event, index) + (event.getDetail().isEmpty() ? "" : ", on the link " + event.getDetail());
             case ALARM -> "alarm " + event.getDetail();
             case ALARM_ENDED -> "end of " + event.getDetail();
             case TAKEOVER -> "site taken over by " + event.getDetail();
@@ -46,6 +49,32 @@ final class PastExplanations {
                                         : "not known to lack budget");
             default -> ofViewer(event, index);
         };
+    }
+
+    private static String change(PastEvent budget) {
+        return (budget.getKbps() < budget.getFromKbps() ? "cut" : "raised") + " from "
+                + Units.mbps(budget.getFromKbps()) + " to " + Units.mbps(budget.getKbps()) + " Mbit/s: ";
+    }
+
+    /** The links below its site's uplink that had last been cut. The history does not know which of them a viewer was behind. */
+    static String cutLinks(long atMs, List<PastEvent> events) {
+        Map<String, PastEvent> last = new TreeMap<>();
+        events.stream()
+                .filter(event -> event.getKind() == PastEvent.Kind.LINK_BUDGET && event.getAtMs() <= atMs)
+                .forEach(event -> last.put(linkOf(event), event));
+        return last.values().stream()
+                .filter(event -> event.getKbps() < event.getFromKbps())
+                .map(event -> " The site's link " + linkOf(event) + " had been cut to " + Units.mbps(event.getKbps())
+                        + " Mbit/s: " + sourceOfLinks(event) + ".")
+                .collect(Collectors.joining());
+    }
+
+    private static String linkOf(PastEvent linkBudget) {
+        return linkBudget.getDetail().replaceFirst(": .*", "");
+    }
+
+    private static String sourceOfLinks(PastEvent linkBudget) {
+        return linkBudget.getDetail().replaceFirst("^\\S*: ", "");
     }
 
     /** What a viewer held after this event. Its picture and score are by the present ladder. */

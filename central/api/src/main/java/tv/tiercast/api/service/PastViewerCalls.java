@@ -123,6 +123,7 @@ public final class PastViewerCalls {
                                 : "")
                         + words
                         + budget.map(PastBudget::words).orElse("")
+                        + PastExplanations.cutLinks(atMs, ofSite)
                         + (answer.hasSiteMinute() ? PastExplanations.site(answer.getSiteMinute()) : ""))
                 .build();
     }

@@ -7,7 +7,11 @@ import java.util.Locale;
 import java.util.Optional;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.core.fit.ViewerFit;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.core.ledger.LinkSources;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.ledger.Priorities;
@@ -97,7 +101,9 @@ record PlaceExplanation(
                                 + (isThin() || upstream().isPresent() || doubt().isPresent()
                                         ? ""
                                         : " More budget would not help.");
-            case BUDGET -> below + ", for lack of budget. It needs " + fit.goalKbps() + " kbit/s. " + budget() + ".";
+            case BUDGET ->
+                below + ", for lack of budget. It needs " + fit.goalKbps() + " kbit/s. "
+                        + budget(ViewerFit.shortLink(lineup, ledger, slot, fit.goalKbps())) + ".";
             case GROUP_LIMIT ->
                 below + ": its channel already has the " + lineup.maxGroups() + " groups that max_groups allows.";
             case DELAY ->
@@ -111,11 +117,21 @@ record PlaceExplanation(
 
     private String parked() {
         Ladder ladder = ladder();
-        int lowestKbps = ladder.costKbps(Integer.numberOfTrailingZeros(ladder.playable(device())));
-        return lowestKbps <= ledger.budgetKbps() - ledger.loadKbps()
+        int lowest = Integer.numberOfTrailingZeros(ladder.playable(device()));
+        int shortLink = ledger.link(slot);
+        while (shortLink != LinkTree.UPLINK
+                && (ledger.carries(shortLink, ladder.number(), ladder.kbps(lowest))
+                        || ladder.broughtKbps(ladder.kbps(lowest)) <= freeKbps(shortLink))) {
+            shortLink = ledger.tree().parent(shortLink);
+        }
+        return shortLink == LinkTree.UPLINK && ladder.costKbps(lowest) <= freeKbps(shortLink)
                 ? "It is parked, and waits its turn: there is room for its lowest tier again, and viewers resume by themselves, in priority order."
-                : "It is parked: the budget cannot carry even the lowest tier of every watched channel. " + budget()
-                        + ". It resumes by itself, in priority order, when there is room.";
+                : "It is parked: the budget cannot carry even the lowest tier of every watched channel. "
+                        + budget(shortLink) + ". It resumes by itself, in priority order, when there is room.";
+    }
+
+    private long freeKbps(int ofLink) {
+        return ledger.budgetKbps(ofLink) - ledger.loadKbps(ofLink);
     }
 
     /** Why its goal is below the minimum score. Of its line's speed, its loss and the ladder, it names what costs most. */
@@ -173,18 +189,21 @@ record PlaceExplanation(
         return LinkState.has(link, LinkState.THIN);
     }
 
-    private String budget() {
-        return "The site has committed " + Units.mbps(ledger.loadKbps()) + " of its " + Units.mbps(ledger.budgetKbps())
-                + " Mbit/s" + origin() + reserves();
+    private String budget(int ofLink) {
+        String figures = " has committed " + Units.mbps(ledger.loadKbps(ofLink)) + " of its "
+                + Units.mbps(ledger.budgetKbps(ofLink)) + " Mbit/s" + origin(LinkBudgets.of(ledger.budget(), ofLink));
+        return ofLink != LinkTree.UPLINK
+                ? "The link " + ledger.tree().name(ofLink) + figures
+                : (ledger.tree().isEmpty() ? "The site" : "The site's uplink") + figures + reserves();
     }
 
-    /** What sets the budget, unless it is the normal one. */
-    private String origin() {
-        Budget budget = ledger.budget();
+    /** What sets a link's budget, unless it is the normal one. */
+    private String origin(Budget budget) {
+        long budgetKbps = Budgets.effectiveKbps(budget);
         for (Declaration limit : budget.getDeclarationsList()) {
-            if (!limit.getWithdrawn() && limit.getKbps() == ledger.budgetKbps()) {
+            if (!limit.getWithdrawn() && limit.getKbps() == budgetKbps) {
                 boolean overdue = limit.getOverdueWallMs() != 0 && limit.getOverdueWallMs() < wallMs;
-                return ", set by '" + limit.getSource() + "'"
+                return ", set by '" + LinkSources.withoutLink(limit.getSource()) + "'"
                         + (PlannedBudgets.stageOf(limit) == Stage.FITTING ? ", which is about to start" : "")
                         + PlannedBudgets.remark(limit)
                         + (limit.hasStart() && limit.getExpiresWallMs() != 0
@@ -196,7 +215,7 @@ record PlaceExplanation(
         if (MonitorReadings.isInferred(budget)) {
             return ", which is what got through when its uplink lost packets";
         }
-        return budget.hasLinkKbps() && budget.getLinkKbps() == ledger.budgetKbps() ? ", set by its link monitor" : "";
+        return budget.hasLinkKbps() && budget.getLinkKbps() == budgetKbps ? ", set by its link monitor" : "";
     }
 
     private Ladder ladder() {

@@ -12,13 +12,16 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.Impact;
+import tv.tiercast.api.model.LinkImpact;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.WhatIfRequest;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
@@ -48,9 +51,19 @@ public final class Replanner {
     interface NextBudget {
         long kbps(int site, Budget present);
 
-        /** What it would have without the change, if that is more than today: a cut of today's may have ended by then. */
-        default long otherwiseKbps(Budget present) {
-            return 0;
+        /** A budget whose links below the uplink are those that it has under the change. */
+        default Budget links(int site, Budget present) {
+            return present;
+        }
+
+        /** Whether a link is reported even if nothing changes on it. */
+        default boolean isAbout(String link) {
+            return false;
+        }
+
+        /** What it would have without the change, since a cut of today's may have ended by then. Null if the change is now. */
+        default @Nullable Budget otherwise(Budget present) {
+            return null;
         }
 
         /** The region whose rules the site follows under the change. */
@@ -72,17 +85,30 @@ public final class Replanner {
     /** A budget at a time to come. It takes the place of what its source has planned so far. */
     record Later(NextBudget budget, long atWallMs, String source) implements NextBudget {
         @Override
-        public long otherwiseKbps(Budget present) {
-            Declaration own = Budgets.find(present, source);
-            Budget others = own != null && PlannedBudgets.stageOf(own) == Stage.DUE
-                    ? Budgets.withdraw(present, source, Long.MAX_VALUE)
-                    : present;
-            return atWallMs == 0 ? 0 : Budgets.effectiveKbps(PlannedBudgets.at(atWallMs, others));
+        public @Nullable Budget otherwise(Budget present) {
+            return atWallMs == 0
+                    ? null
+                    : LinkBudgets.revised(present, all -> {
+                        Declaration own = Budgets.find(all, source);
+                        boolean planned = own != null && PlannedBudgets.stageOf(own) == Stage.DUE;
+                        return PlannedBudgets.at(
+                                atWallMs, planned ? Budgets.withdraw(all, source, Long.MAX_VALUE) : all);
+                    });
+        }
+
+        @Override
+        public Budget links(int site, Budget present) {
+            return budget.links(site, present);
         }
 
         @Override
         public long kbps(int site, Budget present) {
             return budget.kbps(site, present);
+        }
+
+        @Override
+        public boolean isAbout(String link) {
+            return budget.isAbout(link);
         }
 
         @Override
@@ -104,7 +130,8 @@ public final class Replanner {
     /** With a source, the figures are its declarations. Without one or a time, they stand for the sites' whole budgets. */
     public Impact whatIf(WhatIfRequest request) {
         SiteIndex index = backend.index();
-        Map<Integer, OptionalLong> figures = BudgetTargets.resolve(request.getBudgetsList(), index);
+        NamedLink link = new NamedLink(request.getLink());
+        Map<Integer, OptionalLong> figures = BudgetTargets.resolve(request.getBudgetsList(), index, link);
         if (figures.isEmpty()) {
             throw new BadInputException("'budgets' needs at least one entry");
         }
@@ -113,40 +140,34 @@ public final class Replanner {
         if (atMs != 0) {
             PlannedWork.requireComing(atMs, backend.wallMs());
         }
-        boolean whole = request.getSource().isEmpty() && atMs == 0;
         figures.forEach((site, kbps) -> {
-            String objection = BudgetTargets.objection(index.site(site), kbps);
-            if (objection != null && !request.getSource().isEmpty()) {
+            String objection = request.getSource().isEmpty()
+                    ? link.absenceAt(index.site(site))
+                    : link.objection(index.site(site), kbps);
+            if (objection != null) {
                 throw new BadInputException("site " + site + ": " + objection);
             }
         });
-        NextBudget budget = (site, present) -> {
-            OptionalLong kbps = figures.getOrDefault(site, OptionalLong.empty());
-            Budget beside = whole ? Budgets.of(present.getBaseKbps()) : PlannedBudgets.at(atMs, present);
-            long declaredKbps = Budgets.effectiveKbps(Budgets.take(beside, newest(request.getSource(), kbps)));
-            // Without a source, the question may be what a larger uplink would do.
-            return whole
-                    ? declaredKbps
-                    : Math.min(declaredKbps, index.site(site).getUplinkKbps());
-        };
-        Impact impact = impact(index, figures.keySet(), index.lineup(), new Later(budget, atMs, request.getSource()));
+        NextBudget budget = new AskedBudget(request, link, figures, index);
+        Impact impact = impact(
+                index, figures.keySet(), index.lineup(), new Later(budget, atMs, link.ofSource(request.getSource())));
         if (!impact.getUnreported().isEmpty()) {
             throw ApiException.unavailable(
                     Explanations.unreported(impact.getUnreported()) + ", so their audience is unknown");
         }
         String aboveNormal = named(impact.getBySiteList().stream()
-                .filter(site -> site.getBudgetKbps() > Budgets.baseKbps(index.site(site.getSite())))
+                .filter(site -> budgetKbps(site, link) > Budgets.baseKbps(link.entryAt(index.site(site.getSite()))))
                 .mapToInt(SiteImpact::getSite));
         return impact.toBuilder().setAboveNormal(aboveNormal).build();
     }
 
-    private static Declaration newest(String source, OptionalLong kbps) {
-        return Declaration.newBuilder()
-                .setSource(source)
-                .setSequence(Long.MAX_VALUE)
-                .setKbps(kbps.orElse(0))
-                .setWithdrawn(kbps.isEmpty())
-                .build();
+    private static long budgetKbps(SiteImpact site, NamedLink link) {
+        return link.isUplink()
+                ? site.getBudgetKbps()
+                : site.getLinksList().stream()
+                        .filter(one -> one.getName().equals(link.name()))
+                        .mapToLong(LinkImpact::getBudgetKbps)
+                        .sum();
     }
 
     /** Replans every one of the sites: a sample would miss the one at which viewers are parked. */

@@ -6,13 +6,17 @@ import java.util.TreeMap;
 import tv.tiercast.api.model.Cohort;
 import tv.tiercast.api.model.Site;
 import tv.tiercast.api.model.SiteRequest;
+import tv.tiercast.api.model.TreeLink;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.fit.Darkness;
 import tv.tiercast.core.fit.ViewerFit;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
@@ -21,6 +25,7 @@ import tv.tiercast.core.quality.Quality;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.LinkBudget;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
@@ -62,7 +67,7 @@ public final class SiteCalls {
                 .setSentBytes(state.getSentBytes())
                 .setBudget(copy.getDueBudget().toBuilder().clearRefused())
                 .addAllSeries(copy.getSeriesList());
-        for (Declaration reading : site.getBudget().getDeclarationsList()) {
+        for (Declaration reading : LinkBudgets.declarations(site.getBudget())) {
             if (!reading.getWithdrawn()
                     && reading.getOverdueWallMs() != 0
                     && reading.getOverdueWallMs() < backend.wallMs()) {
@@ -76,6 +81,9 @@ public final class SiteCalls {
         if (state.getLowered() + state.getParked() + state.getRefused() > 0) {
             site.setNeedKbps(Offline.of(index.lineup().under(ledger.budget()), ledger, links, copy.getRefusedList())
                     .needKbps());
+        }
+        if (config.getLinksCount() > 0 || !ledger.tree().isEmpty()) {
+            addLinks(site, ledger, links, copy, index.lineup().under(ledger.budget()));
         }
         if (state.hasHoldEndsWallMs()) {
             site.setHoldEndsWallMs(state.getHoldEndsWallMs());
@@ -104,6 +112,46 @@ public final class SiteCalls {
             links[ledger.slotOf(copy.getLedger().getViewer(i))] = copy.getLinks(i);
         }
         return links;
+    }
+
+    /** A link that the site has yet to take is listed with what it will have. */
+    private static void addLinks(Site.Builder site, Ledger ledger, int[] links, SiteCopy copy, Lineup lineup) {
+        LinkTally tally = new LinkTally(ledger.tree());
+        int behindNone = 0;
+        for (int slot = 0; slot < ledger.size(); slot++) {
+            ViewerFit.Obstacle obstacle =
+                    ViewerFit.of(lineup, ledger, slot, links[slot]).obstacle();
+            behindNone += ledger.link(slot) == LinkTree.UPLINK ? 1 : 0;
+            tally.viewers.add(ledger.link(slot));
+            if (ledger.kbps(slot) == 0) {
+                tally.parked.add(ledger.link(slot));
+            } else if (obstacle == ViewerFit.Obstacle.BUDGET
+                    || (obstacle == ViewerFit.Obstacle.DELAY && ledger.isRationed(slot))) {
+                tally.lowered.add(ledger.link(slot));
+            }
+        }
+        site.setBehindNoLink(behindNone);
+        long[] needsKbps = Offline.needsKbps(lineup, ledger, links, copy.getRefusedList());
+        for (LinkBudget due : copy.getDueBudget().getLinksList()) {
+            long dueKbps = Budgets.effectiveKbps(due.getBudget());
+            TreeLink.Builder row = site.addLinksBuilder()
+                    .setName(due.getConfig().getName())
+                    .setUnder(due.getConfig().getUnder())
+                    .setNormalKbps(due.getBudget().getBaseKbps())
+                    .setBudgetKbps(dueKbps);
+            int link = ledger.tree().named(row.getName());
+            if (link != Ledger.NONE) {
+                row.setBudgetKbps(ledger.budgetKbps(link))
+                        .setCommittedKbps(ledger.loadKbps(link))
+                        .setNeedKbps(needsKbps[link])
+                        .setViewers(tally.viewers.behind(link))
+                        .setLowered(tally.lowered.behind(link))
+                        .setParked(tally.parked.behind(link));
+            }
+            if (dueKbps != row.getBudgetKbps()) {
+                row.setPendingBudgetKbps(dueKbps);
+            }
+        }
     }
 
     private static void addGroups(Site.Builder site, Ledger ledger, Darkness darkness, SiteIndex index) {

@@ -92,6 +92,7 @@ public final class ViewerCalls {
         String context = Explanations.lineLoss(trace.getDamage())
                 + Explanations.damage(trace.getDamage())
                 + Explanations.override(ruling)
+                + Explanations.refusedOnLink(copy.getRefusedList(), request.getViewer())
                 + Explanations.caveat(site);
         Optional<Change> storedMove = copy.getLedger().getUnconfirmedList().stream()
                 .filter(move -> move.getViewer() == request.getViewer())
@@ -223,6 +224,7 @@ public final class ViewerCalls {
                 .setScore(Units.roundedScore(fit.score()))
                 .setGoal(Units.roundedScore(fit.goal()))
                 .setMinScore(Units.roundedScore(lineup.minScore(ledger.plannedRank(slot))))
+                .addAllWay(ledger.tree().wayTo(ledger.link(slot)))
                 .setLink(LinkState.describe(link));
         Ladder ladder = lineup.under(ledger.budget()).ladder(ledger.channel(slot));
         int device = lineup.device(ledger.device(slot));

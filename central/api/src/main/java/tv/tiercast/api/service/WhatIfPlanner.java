@@ -3,6 +3,7 @@ package tv.tiercast.api.service;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.FavouredChannels;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.TierFacts;
@@ -19,6 +20,28 @@ final class WhatIfPlanner {
     /** A site comes to rest long before. This bounds the work if one does not. */
     private static final int MOST_PLANS = 40;
 
+    /** @param links a budget of which only the links below the uplink count */
+    record Limits(long uplinkKbps, Budget links) {
+        static Limits of(Budget budget) {
+            return new Limits(Budgets.effectiveKbps(budget), budget);
+        }
+
+        /** Whether any link would have more than it has in a ledger. */
+        boolean isAbove(Ledger ledger) {
+            return LinkKbps.allowedBy(into(ledger.budget())).isAbove(LinkKbps.allowedBy(ledger.budget()));
+        }
+
+        private Budget into(Budget present) {
+            Budget.Builder next = uplinkKbps == Budgets.effectiveKbps(present)
+                    ? present.toBuilder()
+                    : Budgets.of(uplinkKbps).toBuilder()
+                            .setRealAddressesOnly(present.getRealAddressesOnly())
+                            .setHoldover(present.getHoldover())
+                            .setTiers(present.getTiers());
+            return next.clearLinks().addAllLinks(links.getLinksList()).build();
+        }
+    }
+
     private WhatIfPlanner() {}
 
     /**
@@ -28,17 +51,9 @@ final class WhatIfPlanner {
      * @param patient lets time pass until the planner has nothing left to wait for, as moves up are held back
      */
     static Ledger of(
-            Ledger start, SiteCopy copy, Lineup lineup, String region, long wallMs, long budgetKbps, boolean patient) {
+            Ledger start, SiteCopy copy, Lineup lineup, String region, long wallMs, Limits limits, boolean patient) {
         Budget present = copy.getLedger().getBudget();
-        Budget favoured = FavouredChannels.of(lineup.config(), region, wallMs)
-                .applyTo(
-                        budgetKbps == Budgets.effectiveKbps(present)
-                                ? present
-                                : Budgets.of(budgetKbps).toBuilder()
-                                        .setRealAddressesOnly(present.getRealAddressesOnly())
-                                        .setHoldover(present.getHoldover())
-                                        .setTiers(present.getTiers())
-                                        .build());
+        Budget favoured = FavouredChannels.of(lineup.config(), region, wallMs).applyTo(limits.into(present));
         Budget budget = TierFacts.applyTo(favoured, null, lineup, wallMs);
         SiteSnapshot snapshot = copy.getLedger();
         Ledger ledger = new Ledger(start);

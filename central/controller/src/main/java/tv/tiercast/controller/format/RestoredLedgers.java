@@ -11,7 +11,9 @@ import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** The ledgers that a restored cluster starts with. They hold only the backup's declarations and openers, which the settings have no room for. */
@@ -41,7 +43,8 @@ public final class RestoredLedgers {
         for (SiteConfig site : backedUp.getConfig().getSitesList()) {
             SiteSnapshot.Builder ledger = ledgers.get(site.getId());
             if (ledger != null && shards > 0) {
-                ledger.getBudgetBuilder().setBaseKbps(Budgets.baseKbps(site));
+                Budget based = Budgets.withBase(ledger.getBudget(), Budgets.baseKbps(site));
+                ledger.setBudget(LinkBudgets.withDeclarations(based, based.getDeclarationsList()));
                 chunks.get(Integer.remainderUnsigned(site.getId(), shards))
                         .add(images.getOrDefault(site.getId(), SiteImage.newBuilder())
                                 .setFormat(Formats.LEDGER_IMAGE)

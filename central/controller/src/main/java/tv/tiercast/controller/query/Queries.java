@@ -17,6 +17,7 @@ import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.plan.hold.HoldEnd;
@@ -207,7 +208,7 @@ public final class Queries implements QueryHandler {
         if (site.lastOpener().getOwner().getClockId() != 0) {
             reply.addOpeners(site.lastOpener());
         }
-        for (Declaration declaration : site.dueBudget().getDeclarationsList()) {
+        for (Declaration declaration : LinkBudgets.declarations(site.dueBudget())) {
             reply.addDeclarationsBuilder().setSite(site.facts().site()).setDeclaration(declaration);
         }
     }
@@ -235,13 +236,13 @@ public final class Queries implements QueryHandler {
         SiteFacts facts = site.facts();
         boolean mayBeShort = facts.rationed() > 0
                 || facts.parked() > 0
-                || Shortage.isTight(shard.lineup(), facts.budgetKbps(), facts.loadKbps());
+                || Shortage.isTight(shard.lineup(), facts.budget(), facts.loads());
         Shortage shortage = mayBeShort ? site.shortage() : Shortage.NONE;
         SiteView.Contact contact = site.contact();
         SiteState.Builder state = SiteState.newBuilder()
                 .setPortsVersion(site.ports().getVersion())
                 .setPortsViewers(site.ports().getViewers());
-        site.dueBudget().getDeclarationsList().stream()
+        LinkBudgets.declarations(site.dueBudget()).stream()
                 .filter(reading -> !reading.getWithdrawn() && reading.getOverdueWallMs() != 0)
                 .min(Comparator.comparingLong(Declaration::getOverdueWallMs))
                 .ifPresent(state::setReadingDueFirst);

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -70,8 +71,8 @@ public final class DeclarationHistory {
 
     /** Takes two budgets that the site has delivered. Controllers that have lost history may start a plan that was cancelled. */
     void addStarts(Budget before, Budget after, long wallMs) {
-        for (Declaration plan : after.getDeclarationsList()) {
-            if (hasStarted(plan) && plan.getCall() != 0 && !hasStarted(Budgets.find(before, plan.getSource()))) {
+        for (Declaration plan : LinkBudgets.declarations(after)) {
+            if (hasStarted(plan) && plan.getCall() != 0 && !hasStarted(LinkBudgets.find(before, plan.getSource()))) {
                 keep(plan.toBuilder()
                         .setCall(Long.reverse(plan.getCall()))
                         .clearWho()

@@ -14,6 +14,7 @@ import tv.tiercast.controller.operator.DeclarationOutcome.State;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.DeclareAnswers;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkSources;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.ledger.SourceQuota;
 import tv.tiercast.protocol.ledger.Budget;
@@ -143,7 +144,7 @@ final class HeldDeclarations {
                 outcome.setNewest(newest).setTookEffect(one.revision != 0 || isSameCall(newest, one.declaration));
                 outcome.setMayPredateNewest(mayPredate);
             }
-            site.describe(outcome, one.revision);
+            site.describe(outcome, one.revision, LinkSources.linkOf(one.declaration));
             DeclareAnswers.Item.Builder answer = DeclareAnswers.Item.newBuilder()
                     .setCall(one.call)
                     .setPosition(one.position)

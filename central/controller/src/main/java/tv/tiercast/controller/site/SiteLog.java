@@ -13,9 +13,9 @@ import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.chain.Declared;
 import tv.tiercast.core.chain.SiteFacts;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.CallClock;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
@@ -285,7 +285,7 @@ public final class SiteLog {
     private void onBudget(Budget budget, long version, SiteFacts before, long wallMs) {
         audit.addStarts(before.budget(), budget, wallMs);
         budgetVersion = version;
-        if (Budgets.effectiveKbps(budget) != before.budgetKbps()) {
+        if (!LinkKbps.allowedBy(budget).equals(LinkKbps.allowedBy(before.budget()))) {
             figureRevision = budget.getRevision();
         }
     }

@@ -11,7 +11,10 @@ import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.CallClock;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.ledger.PlannedBudgets;
+import tv.tiercast.core.lineup.LinkTerms;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -77,9 +80,15 @@ final class SiteRevisions {
     }
 
     boolean holdsCut() {
-        return !held.all().isEmpty()
-                && Budgets.effectiveKbps(held.addTo(dueBudget()))
-                        < Math.min(log.stored().loadKbps(), Budgets.effectiveKbps(dueBudget()));
+        if (held.all().isEmpty()) {
+            return false;
+        }
+        LinkKbps limits = LinkKbps.allowedBy(dueBudget());
+        return log.stored()
+                .loads()
+                .anyLink(
+                        LinkKbps.allowedBy(LinkBudgets.revised(dueBudget(), held::addTo)),
+                        (loadKbps, askedKbps, link) -> askedKbps < Math.min(loadKbps, limits.kbps(link)));
     }
 
     Budget dueBudget() {
@@ -95,8 +104,12 @@ final class SiteRevisions {
             due = new Due(
                     log.budgetVersion(),
                     configVersion,
-                    log.declared()
-                            .under(terms, sites.toBuilder().clearRevision().build()));
+                    LinkBudgets.withLinks(
+                            log.declared()
+                                    .under(
+                                            terms,
+                                            sites.toBuilder().clearRevision().build()),
+                            LinkTerms.foreseen(sites, fleet.wantedAt(log.site()))));
         }
         return due.budget;
     }
@@ -132,11 +145,11 @@ final class SiteRevisions {
     }
 
     /** A declaration that the site has not taken is in no version yet. */
-    void describe(DeclarationOutcome.Builder outcome, long revision) {
+    void describe(DeclarationOutcome.Builder outcome, long revision, String link) {
         outcome.setSite(log.site())
                 .setVersion(log.delivered().budget().getRevision() >= revision ? log.budgetVersion() : 0)
-                .setBudgetKbps(Budgets.effectiveKbps(dueBudget()))
-                .setCommittedKbps(log.delivered().loadKbps());
+                .setBudgetKbps(LinkKbps.allowedBy(dueBudget()).kbps(link))
+                .setCommittedKbps(log.delivered().loads().kbps(link));
     }
 
     /** A site that has yet to report may have a later uplink than ours. */

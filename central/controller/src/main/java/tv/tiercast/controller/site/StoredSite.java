@@ -26,7 +26,7 @@ import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.SiteFacts;
 import tv.tiercast.core.chain.StoredStep;
 import tv.tiercast.core.fit.Shortage;
-import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
@@ -385,7 +385,9 @@ public final class StoredSite implements SiteView {
         SiteSummary summary = owner.summary();
         boolean delivered = facts().budget().getRevision() > 0; // the log of 0.5.0 does not say
         boolean pending = owner().getEpoch() != 0
-                && (!delivered || !log.isFigureSaved() || Budgets.effectiveKbps(dueBudget()) != facts().budgetKbps());
+                && (!delivered
+                        || !log.isFigureSaved()
+                        || LinkKbps.allowedBy(dueBudget()).differsFrom(LinkKbps.allowedBy(facts().budget())));
         return new Contact(
                 isConnected(),
                 owner.silentMs(),

@@ -11,7 +11,7 @@ import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.wire.SiteNews;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.StoredStep;
-import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.ports.PortsWrite;
 import tv.tiercast.runtime.Allowance;
@@ -191,7 +191,9 @@ public final class WriteQueue {
     }
 
     private Haste hasteOf(StoredStep opening) {
-        return Budgets.effectiveKbps(opening.budget()) < log.delivered().loadKbps() ? Haste.CUT_OPENING : Haste.OPENING;
+        return log.delivered().loads().isAbove(LinkKbps.allowedBy(opening.budget()))
+                ? Haste.CUT_OPENING
+                : Haste.OPENING;
     }
 
     private boolean add(SiteWrite.Builder unbuilt, Haste haste, long rowsVisited) {

@@ -3,6 +3,7 @@ package tv.tiercast.history.follow;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkSources;
 import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Budget;
@@ -31,10 +32,11 @@ record BudgetSource(String cause, String words) {
         for (Declaration declared : Iterables.concat(recorded.getDeclarationsList(), due)) {
             if (!declared.getWithdrawn() && declared.getKbps() == kbps) {
                 return declared.getLinkReading()
-                        ? new BudgetSource("link_cut", "the link, by " + declared.getSource())
+                        ? new BudgetSource("link_cut", "the link, by " + LinkSources.withoutLink(declared.getSource()))
                         : new BudgetSource(
                                 "declared_cut",
-                                "declared by " + declared.getSource() + PlannedBudgets.remark(declared));
+                                "declared by " + LinkSources.withoutLink(declared.getSource())
+                                        + PlannedBudgets.remark(declared));
             }
         }
         if (kbps == recorded.getLinkKbps() && MonitorReadings.isInferred(recorded)) {

@@ -10,11 +10,13 @@ import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.ChangeOrBuilder;
+import tv.tiercast.protocol.ledger.LinkBudget;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -35,6 +37,7 @@ final class LedgerEvents {
                 .setChannel(refusal.getChannel())
                 .setReasonValue(refusal.getReasonValue())
                 .setKbps(refusal.getNeededKbps())
+                .setDetail(refusal.getLink())
                 .setFreeKbps(refusal.getFreeKbps());
         return Priorities.isValid(refusal.getPriority())
                 ? event.setPriority(refusal.getPriority()).setDevice(refusal.getDevice())
@@ -45,7 +48,9 @@ final class LedgerEvents {
     static Ledger follow(SiteRecord record, Ledger before, Consumer<PastEvent.Builder> events) {
         Consumer<PastEvent.Builder> numbered = event -> events.accept(event.setVersion(record.getVersion()));
         ofOwner(before, record.hasOwner() ? record.getOwner() : before.owner(), numbered);
-        ofBudget(before.budgetKbps(), record.hasBudget() ? record.getBudget() : before.budget(), numbered);
+        if (record.hasBudget()) {
+            ofBudget(before.budget(), record.getBudget(), numbered);
+        }
         List<PastEvent.Builder> moves = new ArrayList<>();
         record.getChangesList().forEach(change -> of(change, before, moves::add));
         Ledger after = Chain.follow(before, Steps.of(record));
@@ -75,19 +80,19 @@ final class LedgerEvents {
     /** @param cut one that came and went between the two */
     static void between(Ledger before, @Nullable SiteRecord cut, Ledger after, Consumer<PastEvent.Builder> events) {
         if (cut == null) {
-            between(before, before.budgetKbps(), after, events);
+            between(before, before.budget(), after, events);
             return;
         }
         Consumer<PastEvent.Builder> numbered = event -> events.accept(event.setVersion(cut.getVersion()));
-        ofBudget(before.budgetKbps(), cut.getBudget(), numbered);
+        ofBudget(before.budget(), cut.getBudget(), numbered);
         cut.getChangesList().forEach(change -> of(change, before, numbered));
-        between(before.amendedBy(cut.getChangesList()), Budgets.effectiveKbps(cut.getBudget()), after, events);
+        between(before.amendedBy(cut.getChangesList()), cut.getBudget(), after, events);
     }
 
-    private static void between(Ledger before, long budgetKbps, Ledger after, Consumer<PastEvent.Builder> events) {
+    private static void between(Ledger before, Budget earlier, Ledger after, Consumer<PastEvent.Builder> events) {
         Consumer<PastEvent.Builder> numbered = event -> events.accept(event.setVersion(after.version()));
         ofOwner(before, after.owner(), numbered);
-        ofBudget(budgetKbps, after.budget(), numbered);
+        ofBudget(earlier, after.budget(), numbered);
         for (int slot = 0; slot < after.size(); slot++) {
             of(placeOf(after, slot), before, numbered);
         }
@@ -149,13 +154,26 @@ final class LedgerEvents {
         }
     }
 
-    private static void ofBudget(long fromKbps, Budget budget, Consumer<PastEvent.Builder> events) {
+    private static void ofBudget(Budget earlier, Budget budget, Consumer<PastEvent.Builder> events) {
+        long fromKbps = Budgets.effectiveKbps(earlier);
         if (Budgets.effectiveKbps(budget) != fromKbps) {
             events.accept(PastEvent.newBuilder()
                     .setKind(PastEvent.Kind.BUDGET)
                     .setKbps(Budgets.effectiveKbps(budget))
                     .setFromKbps(fromKbps)
                     .setDetail(BudgetSource.of(budget).words()));
+        }
+        for (LinkBudget link : budget.getLinksList()) {
+            Budget was = LinkBudgets.named(earlier, link.getConfig().getName());
+            long wasKbps = was == null ? link.getBudget().getBaseKbps() : Budgets.effectiveKbps(was);
+            if (Budgets.effectiveKbps(link.getBudget()) != wasKbps) {
+                events.accept(PastEvent.newBuilder()
+                        .setKind(PastEvent.Kind.LINK_BUDGET)
+                        .setKbps(Budgets.effectiveKbps(link.getBudget()))
+                        .setFromKbps(wasKbps)
+                        .setDetail(link.getConfig().getName() + ": "
+                                + BudgetSource.of(link.getBudget()).words()));
+            }
         }
     }
 

@@ -1,9 +1,14 @@
 package tv.tiercast.history.follow;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.RefusedDemand;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
@@ -24,6 +29,10 @@ final class SiteNeed {
     private final Long2IntOpenHashMap ceilingsKbps = new Long2IntOpenHashMap(0);
     private long kbps;
     private long reckonedMs;
+
+    /** By the numbers that the links below the uplink had then. */
+    private long[] linkNeedsKbps = LongArrays.EMPTY_ARRAY;
+
     private boolean isShort;
     private String cause = BudgetSource.NORMAL.cause();
 
@@ -70,14 +79,34 @@ final class SiteNeed {
                             : LinkState.NONE);
             kbps = Offline.of(lineup.under(ledger.budget()), ledger, links, refused)
                     .needKbps();
+            linkNeedsKbps = ledger.tree().isEmpty()
+                    ? LongArrays.EMPTY_ARRAY
+                    : Offline.needsKbps(lineup.under(ledger.budget()), ledger, links, refused);
         }
         cause = second.getBudgetKbps() < ledger.budget().getBaseKbps()
                 ? BudgetSource.of(second.getBudgetKbps(), ledger.budget(), second.getDueList())
                         .cause()
                 : BudgetSource.NORMAL.cause();
-        // With a tenth of the budget to spare, only a hold keeps anyone down.
-        if (cause.equals(BudgetSource.NORMAL.cause()) && isShort && 10 * kbps < 9 * second.getBudgetKbps()) {
-            cause = "hold_after_cut";
+        if (isShort && isAmple(second.getBudgetKbps(), kbps)) {
+            // Unless a link below is short, only a hold keeps anyone down.
+            cause = causeBelowUplink(ledger)
+                    .orElse(cause.equals(BudgetSource.NORMAL.cause()) ? "hold_after_cut" : cause);
         }
+    }
+
+    /** That of the link which lacks the greatest share of its need. */
+    private Optional<String> causeBelowUplink(Ledger ledger) {
+        return IntStream.range(1, Math.min(linkNeedsKbps.length, ledger.tree().size()))
+                .filter(link -> linkNeedsKbps[link] > 0 && !isAmple(ledger.budgetKbps(link), linkNeedsKbps[link]))
+                .boxed()
+                .min(Comparator.comparingDouble(link -> (double) ledger.budgetKbps(link) / linkNeedsKbps[link]))
+                .map(link ->
+                        BudgetSource.of(LinkBudgets.of(ledger.budget(), link)).cause())
+                .map(own -> own.equals(BudgetSource.NORMAL.cause()) ? "small_link" : own);
+    }
+
+    /** Whether it has a tenth to spare. */
+    private static boolean isAmple(long budgetKbps, long needKbps) {
+        return 10 * needKbps < 9 * budgetKbps;
     }
 }

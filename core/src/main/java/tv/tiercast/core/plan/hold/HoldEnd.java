@@ -11,15 +11,18 @@ public final class HoldEnd {
 
     /** Empty if no rise waits. */
     public static OptionalLong wallMs(Holds holds) {
-        if (!holds.hasUplink()) {
-            return OptionalLong.empty();
-        }
-        UplinkHold hold = holds.getUplink();
-        Stream<Long> afterEarly = waiting(hold.getEarlyWaveMs(), hold.getFurtherWaveMsList().stream())
-                .map(dueMs -> dueMs + UplinkDamper.WAVE_GAP_MS);
-        return Stream.concat(afterEarly, waiting(hold.getLateWaveMs(), hold.getFurtherLateWaveMsList().stream()))
+        return Stream.concat(
+                        holds.hasUplink() ? Stream.of(holds.getUplink()) : Stream.empty(),
+                        holds.getLinksMap().values().stream())
+                .flatMap(HoldEnd::wavesMs)
                 .mapToLong(dueMs -> holds.getWallMs() + dueMs - holds.getNowMs())
                 .max();
+    }
+
+    private static Stream<Long> wavesMs(UplinkHold hold) {
+        Stream<Long> afterEarly = waiting(hold.getEarlyWaveMs(), hold.getFurtherWaveMsList().stream())
+                .map(dueMs -> dueMs + UplinkDamper.WAVE_GAP_MS);
+        return Stream.concat(afterEarly, waiting(hold.getLateWaveMs(), hold.getFurtherLateWaveMsList().stream()));
     }
 
     private static Stream<Long> waiting(long firstMs, Stream<Long> furtherMs) {

@@ -3,12 +3,14 @@ package tv.tiercast.core.plan.hold;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.UplinkHold;
+import tv.tiercast.protocol.site.UnheardCut;
 
 /** Each link below the uplink has a hold of its own, so that a branch which flaps keeps nobody waiting on another. */
 final class LinkHolds {
@@ -41,6 +43,22 @@ final class LinkHolds {
         return wave;
     }
 
+    /** As {@link SiteHolds#followFallback}, after an {@link #observe}. */
+    boolean followFallback(UnheardCut before, boolean scarce, long nowMs) {
+        boolean wave = false;
+        for (Map.Entry<String, UplinkDamper> link : byName.entrySet()) {
+            UnheardCut cut = before.getLinksMap().get(link.getKey());
+            if (cut != null) {
+                UplinkDamper damper =
+                        restored(before.getHolds().getLinksMap().get(link.getKey()), cut.getBudgetKbps(), nowMs);
+                damper.observe(cut.getCutKbps(), cut.getLoadKbps(), scarce, nowMs);
+                wave |= damper.observe(link.getValue().budgetKbps(), cut.getLoadKbps(), scarce, nowMs);
+                link.setValue(damper);
+            }
+        }
+        return wave;
+    }
+
     UplinkDamper of(String link) {
         return Objects.requireNonNull(byName.get(link));
     }
@@ -68,16 +86,20 @@ final class LinkHolds {
     }
 
     private UplinkDamper restored(Ledger ledger, int link, long nowMs) {
+        return link == Ledger.NONE
+                ? new UplinkDamper(phase)
+                : restored(
+                        ledger.holds().saved().getLinksMap().get(ledger.tree().name(link)),
+                        ledger.budgetKbps(link),
+                        nowMs);
+    }
+
+    private UplinkDamper restored(@Nullable UplinkHold saved, long budgetKbps, long nowMs) {
         UplinkDamper damper = new UplinkDamper(phase);
-        if (link != Ledger.NONE) {
-            long budgetKbps = Budgets.effectiveKbps(LinkBudgets.of(ledger.budget(), link));
-            UplinkHold saved =
-                    ledger.holds().saved().getLinksMap().get(ledger.tree().name(link));
-            if (saved == null) {
-                damper.observe(budgetKbps, 0, false, nowMs);
-            } else {
-                damper.restore(saved, budgetKbps);
-            }
+        if (saved == null) {
+            damper.observe(budgetKbps, 0, false, nowMs);
+        } else {
+            damper.restore(saved, budgetKbps);
         }
         return damper;
     }

@@ -94,6 +94,7 @@ public final class SiteHolds {
         restoreDamper(before.getHolds(), before.getBudgetKbps());
         damper.observe(before.getCutKbps(), before.getLoadKbps(), scarce, nowMs);
         wave |= damper.observe(budgetKbps, before.getLoadKbps(), scarce, nowMs);
+        wave |= links.followFallback(before, scarce, nowMs);
     }
 
     private void restoreDamper(Holds saved, long budgetKbps) {

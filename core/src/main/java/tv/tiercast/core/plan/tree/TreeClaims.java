@@ -36,7 +36,9 @@ final class TreeClaims {
             for (int higher = 0; higher < rank; higher++) {
                 raising.offer(higher, plan.channels, LinkRoom.ALL);
             }
-            Arrays.setAll(claimsKbps, link -> Math.max(raising.largestStepKbps(link), plan.floorKbps(link, level) - beforeKbps[link]));
+            Arrays.setAll(
+                    claimsKbps,
+                    link -> Math.max(raising.largestStepKbps(link), plan.floorKbps(link, level) - beforeKbps[link]));
             plan.undo(mark);
             plan.countClaims(false);
         }

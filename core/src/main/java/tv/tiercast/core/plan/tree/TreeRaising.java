@@ -53,7 +53,7 @@ final class TreeRaising {
     // Of the step that is being weighed. For each depth, the cohorts that leave each tier.
     private final int[][] leavers = new int[LinkTree.MAX_DEPTH + 2][Ladder.MAX_TIERS];
     private final int[] addedByLinkKbps;
- private double gain;
+    private double gain;
     private double cost;
     private boolean fits;
 
@@ -61,8 +61,8 @@ final class TreeRaising {
         this.plan = plan;
         this.shedding = shedding;
         prices = new double[plan.tree.size()];
- largestStepsKbps = new int[plan.tree.size()];
- addedByLinkKbps = new int[plan.tree.size()];
+        largestStepsKbps = new int[plan.tree.size()];
+        addedByLinkKbps = new int[plan.tree.size()];
         limitsKbps = new long[plan.tree.size()];
     }
 
@@ -257,7 +257,7 @@ final class TreeRaising {
         }
         int addedKbps = feed.floorKbps(after, level) - feed.floorKbps(feed.tiersByRank(), level);
         addedByLinkKbps[feed.link] = addedKbps;
- if (addedKbps > 0 && plan.floorKbps(feed.link, level) + addedKbps > limitsKbps[feed.link]) {
+        if (addedKbps > 0 && plan.floorKbps(feed.link, level) + addedKbps > limitsKbps[feed.link]) {
             fits = false;
             shortLinks.set(feed.link);
         } else {

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.tree;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
@@ -198,10 +199,15 @@ public final class TreeRationing {
                     .setPriority(Priorities.ofRank(seat.rank))
                     .setDevice(request.getDevice())
                     .setNeededKbps(plan.feed(ladder, obstacle.link()).costKbps(asker.lowestOption()))
+                    .setFreeKbps(obstacle.reason() == Reason.BUDGET ? freeKbps(obstacle.link()) : 0)
                     .setLink(plan.tree.name(obstacle.link()))
                     .setLastLink(plan.tree.name(link))
                     .build());
         }
+    }
+
+    private int freeKbps(int link) {
+        return Ints.saturatedCast(Math.max(0, plan.budgetKbps(link) - plan.loadKbps(link)));
     }
 
     /** A leave, or another priority or port for a viewer that keeps its place. Neither can be refused. */

@@ -61,7 +61,7 @@ public final class AgentSite implements Standing {
     final Keyring keyring;
     final Audience audience;
     final Briefings briefings;
-    final SiteLink link = new SiteLink(this::delivered);
+    final SiteLinks link = new SiteLinks(this::delivered);
     final SiteVitals vitals = new SiteVitals();
 
     final FigureReports figures;

@@ -4,6 +4,7 @@ import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.core.figures.AudienceCount;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.figures.AudienceFigures;
 import tv.tiercast.protocol.figures.SiteFigures;
@@ -17,7 +18,7 @@ final class FigureReports {
     private final AgentSite site;
     private int periods;
     private long overloadedSinceUs = FITS;
-    private long overloadKbps;
+    private LinkKbps overload = LinkKbps.NOTHING;
 
     FigureReports(AgentSite site, int id) {
         this.site = site;
@@ -29,9 +30,9 @@ final class FigureReports {
         boolean overloaded = site.ownership.owned() && site.records.isOverloaded();
         if (overloaded && overloadedSinceUs == FITS) {
             overloadedSinceUs = site.lane.clock().nowUs();
-            overloadKbps = site.delivered().loadKbps();
+            overload = LinkKbps.carriedBy(site.delivered());
         } else if (!overloaded && overloadedSinceUs != FITS) {
-            if (site.delivered().loadKbps() < overloadKbps) {
+            if (overload.isAbove(LinkKbps.carriedBy(site.delivered()))) {
                 site.audience.tally().cuts().add(site.lane.clock().nowUs() - overloadedSinceUs);
             }
             overloadedSinceUs = FITS;

@@ -20,7 +20,10 @@ import tv.tiercast.protocol.ledger.TableReading;
  * no early cut rests on it, and it is judged against the ledger's.
  */
 final class KnownReading {
-    private LinkCapacity reading = LinkCapacity.newBuilder().setAssumed(true).build();
+    static final LinkCapacity NOTHING =
+            LinkCapacity.newBuilder().setAssumed(true).build();
+
+    private LinkCapacity reading = NOTHING;
 
     /** The forwarder's last word, which {@link #reading} need not have followed. */
     private LinkCapacity told = reading;

@@ -4,6 +4,7 @@ import tv.tiercast.agent.link.ForwarderFitness;
 import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.core.chain.SiteSteward;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.protocol.site.FallbackObstacle;
 import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.runtime.CutStage;
@@ -20,7 +21,7 @@ final class OwnCuts {
     private long awaitedVersion;
 
     private long deliveredVersion;
-    private long deliveredLoadKbps;
+    private LinkKbps deliveredLoads = LinkKbps.NOTHING;
     private long deliveredRevision;
     private boolean unstored;
     private long unstoredSinceMs;
@@ -65,13 +66,13 @@ final class OwnCuts {
             await(0);
             CutStage.CONFIRMED.reachedBy(delivered.site());
         }
-        boolean cut = delivered.budgetKbps() < deliveredLoadKbps;
+        boolean cut = deliveredLoads.isAbove(LinkKbps.allowedBy(delivered.budget()));
         boolean revised = delivered.budget().getRevision() != deliveredRevision;
         deliveredVersion = delivered.version();
-        deliveredLoadKbps = delivered.loadKbps();
+        deliveredLoads = LinkKbps.carriedBy(delivered);
         deliveredRevision = delivered.budget().getRevision();
         if (cut) {
-            // The uplink was over its link until a moment ago, which may have been too short for the site to see.
+            // A link was overfull until a moment ago, which may have been too short for the site to see.
             audience.loss().onOverfull(nowMs);
         }
         return cut || revised;

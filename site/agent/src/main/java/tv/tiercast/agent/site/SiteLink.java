@@ -4,17 +4,19 @@ import java.util.function.Supplier;
 import tv.tiercast.core.chain.SiteWorld;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.ledger.Budget;
 
-/** What a site takes its uplink to carry: the best reading that it knows, with flaps damped. */
+/** What a site takes one of its links to carry: the best reading that it knows, with flaps damped. */
 final class SiteLink {
     private final KnownReading known = new KnownReading();
     private final SteadyCapacity capacity;
 
-    SiteLink(Supplier<Ledger> delivered) {
-        capacity = new SteadyCapacity(
-                kbps -> delivered.get().parked() > 0 && delivered.get().loadKbps() <= kbps);
+    /** @param name empty for the uplink */
+    SiteLink(Supplier<Ledger> delivered, String name) {
+        capacity = new SteadyCapacity(kbps -> delivered.get().parked() > 0
+                && LinkKbps.carriedBy(delivered.get()).kbps(name) <= kbps);
     }
 
     /** {@link Long#MAX_VALUE} unless a monitor has measured a limit. */
@@ -44,9 +46,9 @@ final class SiteLink {
     }
 
     /** Takes the readings that the controllers' log has, and that an old disk or a standby's copy may have missed. */
-    void follow(Budget logged, Ledger table, boolean mayBeBehind) {
+    void follow(Budget logged, Budget table, boolean mayBeBehind) {
         giveWayTo(logged);
-        Budget lost = mayBeBehind ? unseenBy(table.budget(), logged) : Budget.getDefaultInstance();
+        Budget lost = mayBeBehind ? unseenBy(table, logged) : Budget.getDefaultInstance();
         if (known.takeUnseen(lost)) {
             capacity.onReading(known.measuredKbps());
         }

@@ -9,6 +9,7 @@ import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.SiteSteward;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.chain.BrokenRule;
@@ -69,7 +70,7 @@ final class SiteRecords {
     private boolean summaryDue;
     private long reportedKeysVersion;
     private Shortage shortage = Shortage.NONE;
-    private long countedBudgetKbps;
+    private LinkKbps countedLimits = LinkKbps.NOTHING;
     private long recountMs;
     private long snapshotSentMs;
 
@@ -346,7 +347,7 @@ final class SiteRecords {
             overloaded = steward.isOverloaded();
         }
         boolean cuttable = overloaded && steward.obstacleToCut() == FallbackObstacle.NO_OBSTACLE;
-        stalls.onLoad(delivered().loadKbps(), overloaded, cuttable, nowMs);
+        stalls.onLoad(overloaded ? steward.overloadedKbps() : 0, overloaded, cuttable, nowMs);
         return overloaded;
     }
 
@@ -423,9 +424,10 @@ final class SiteRecords {
     /** It is counted again if the budget has changed, or once the site's size allows. */
     private Shortage shortage(Lineup catalog, long nowMs) {
         Ledger delivered = delivered();
-        if (nowMs >= recountMs || delivered.budgetKbps() != countedBudgetKbps) {
+        LinkKbps limits = LinkKbps.allowedBy(delivered.budget());
+        if (nowMs >= recountMs || !limits.equals(countedLimits)) {
             shortage = Shortage.of(catalog, delivered, inputs.newest());
-            countedBudgetKbps = delivered.budgetKbps();
+            countedLimits = limits;
             recountMs = nowMs + Math.min(LONGEST_RECOUNT_MS, delivered.size() * RECOUNT_MS_PER_VIEWER);
         }
         return shortage;
@@ -440,8 +442,8 @@ final class SiteRecords {
                 .setKnownRevision(steward.knownRevision())
                 .setOpen(steward.role() == SiteSteward.Role.OWNING)
                 .setForwarderDown(forwarderDown);
-        if (site.link.kbps() != Long.MAX_VALUE) {
-            summary.setLinkKbps(site.link.kbps());
+        if (site.link.uplinkKbps() != Long.MAX_VALUE) {
+            summary.setLinkKbps(site.link.uplinkKbps());
         }
         SiteTerms.Wanted wanted = settings.wanted();
         if (summary.getOpen() && wanted != null) {

@@ -13,8 +13,8 @@ class SiteLinkTest {
     private static final long WITHDRAWN = -1;
 
     private final Ledger table = new Ledger(0);
-    private final SiteLink owner = new SiteLink(() -> table);
-    private final SiteLink standby = new SiteLink(() -> table);
+    private final SiteLink owner = new SiteLink(() -> table, "");
+    private final SiteLink standby = new SiteLink(() -> table, "");
     private Budget logged = Budgets.of(100_000);
     private long stamp;
     private long wallMs;
@@ -56,7 +56,7 @@ class SiteLinkTest {
         hear(5_000, owner);
         stamp = 0;
         hear(9_000, standby);
-        standby.follow(logged, table, true);
+        standby.follow(logged, table.budget(), true);
         assertThat(standby.into(logged, false).getLinkKbps()).isEqualTo(9_000);
     }
 
@@ -72,7 +72,7 @@ class SiteLinkTest {
                 .addSpoken("far");
         both.getAllBuilder().addMonitor("far").addReadingBuilder().setKbps(7_000);
         standby.onCapacity(both.build());
-        standby.follow(logged, table, true);
+        standby.follow(logged, table.budget(), true);
 
         assertThat(standby.into(logged, false).getLinkKbps()).isEqualTo(7_000);
         assertThat(standby.into(logged, false).getHigherReadingsList()).isEmpty();
@@ -100,7 +100,7 @@ class SiteLinkTest {
         LinkCapacity.Builder assumed = handedBack.toBuilder().setAssumed(true);
         assumed.getReplacesBuilder();
         standby.onCapacity(assumed.build());
-        standby.follow(logged, table, false);
+        standby.follow(logged, table.budget(), false);
         return standby.into(logged, false);
     }
 }
