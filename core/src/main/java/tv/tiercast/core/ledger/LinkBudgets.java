@@ -1,5 +1,6 @@
 package tv.tiercast.core.ledger;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,6 +45,12 @@ public final class LinkBudgets {
         long[] kbps = new long[1 + site.getLinksCount()];
         Arrays.setAll(kbps, link -> Budgets.effectiveKbps(of(site, link)));
         return kbps;
+    }
+
+    /** The same by name, for the links below the uplink. */
+    public static Map<String, Long> effectiveKbpsByName(Budget site) {
+        return site.getLinksCount() == 0 ? Map.of() : site.getLinksList().stream()
+                .collect(Collectors.toMap(link -> link.getConfig().getName(), link -> Budgets.effectiveKbps(link.getBudget())));
     }
 
     /** Changes the budget of each link below the uplink. It returns the very same one if that changes nothing. */

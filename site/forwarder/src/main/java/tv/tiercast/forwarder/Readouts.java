@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.core.ledger.LinkBudgets;
 import com.google.common.base.Ascii;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -57,28 +58,24 @@ final class Readouts {
     /** What an install holds, when it follows {@code base}: its snapshot, or else the table so far. */
     static List<Decision> decisions(Ledger base, boolean baseIsSnapshot, List<SiteRecord> records) {
         List<Decision> decisions = new ArrayList<>(records.size() + 1);
-        long budgetKbps = base.budgetKbps();
+        Budget budget = base.budget();
         if (baseIsSnapshot) {
-            decisions.add(Decision.newBuilder()
-                    .setSnapshot(base.snapshot())
-                    .setBudgetKbps(budgetKbps)
-                    .build());
+            decisions.add(under(budget).setSnapshot(base.snapshot()).build());
         }
         for (SiteRecord record : records) {
-            budgetKbps = record.hasBudget() ? Budgets.effectiveKbps(record.getBudget()) : budgetKbps;
-            decisions.add(Decision.newBuilder()
-                    .setRecord(record)
-                    .setBudgetKbps(budgetKbps)
-                    .build());
+            budget = record.hasBudget() ? record.getBudget() : budget;
+            decisions.add(under(budget).setRecord(record).build());
         }
         return decisions;
     }
 
     static Decision fallback(SiteRecord record) {
-        return Decision.newBuilder()
-                .setFallback(record)
-                .setBudgetKbps(Budgets.effectiveKbps(record.getBudget()))
-                .build();
+        return under(record.getBudget()).setFallback(record).build();
+    }
+
+    private static Decision.Builder under(Budget budget) {
+        Decision.Builder decision = Decision.newBuilder().setBudgetKbps(Budgets.effectiveKbps(budget));
+        return budget.getLinksCount() == 0 ? decision : decision.putAllLinkBudgetKbps(LinkBudgets.effectiveKbpsByName(budget));
     }
 
     /** Reading the clock may end overdue handoffs. */
@@ -150,7 +147,11 @@ final class Readouts {
 
     private static Delivery.Builder header(Fanout fanout, long nowUs) {
         Budget budget = fanout.ledger().budget();
-        return (budget.hasTiers() ? Delivery.newBuilder().setTiers(budget.getTiers()) : Delivery.newBuilder())
+        Delivery.Builder delivery = Delivery.newBuilder();
+        if (budget.getLinksCount() > 0) {
+            delivery.putAllLinkBudgetKbps(LinkBudgets.effectiveKbpsByName(budget));
+        }
+        return (budget.hasTiers() ? delivery.setTiers(budget.getTiers()) : delivery)
                 .setAtUs(nowUs)
                 .setVersion(fanout.ledger().version())
                 .setConfigVersion(fanout.ledger().configVersion())

@@ -1,5 +1,8 @@
 package tv.tiercast.checker.priority;
 
+import java.util.function.Predicate;
+import java.util.Optional;
+import tv.tiercast.checker.replay.ByLink;
 import java.util.List;
 import java.util.OptionalLong;
 import tv.tiercast.checker.history.Fault;
@@ -11,8 +14,8 @@ import tv.tiercast.checker.replay.ReplayedSite;
 final class EndedCuts {
     private EndedCuts() {}
 
-    /** If the site has just come back from such a cut: the least that its budget can be, leaving that cut out. */
-    static OptionalLong leastBudgetKbps(ReplayedSite site, long atUs) {
+    /** If the site has just come back from such a cut: the least that its budgets can be, leaving that cut out. */
+static Optional<ByLink> leastBudgets(ReplayedSite site, long atUs) {
         for (FaultSpan outage : site.outages().during(atUs - ReplayedSite.SETTLE_US, atUs)) {
             if (outage.fault().getKind() != Fault.Kind.CUT_OFF || outage.untilUs() > atUs + ReplayedSite.SLACK_US) {
                 continue;
@@ -20,25 +23,20 @@ final class EndedCuts {
             // A cut that the site fell back for was heard of.
 
             if (site.fellBack(outage.fromUs(), atUs)) {
-                return OptionalLong.empty();
+                return Optional.empty();
             }
             long sinceUs = site.outages().decidedAfterUs(outage.fromUs(), outage.fromUs());
-            List<Cap> caps = site.caps().stream()
-                    .filter(cap -> cap.fromUs() <= atUs + ReplayedSite.SLACK_US && cap.untilUs() >= sinceUs)
-                    .toList();
-            long leastKbps = caps.stream()
-                    .filter(cap -> !isInside(cap, outage))
-                    .mapToLong(Cap::kbps)
-                    .min()
-                    .orElseThrow();
-            if (caps.stream().anyMatch(cap -> cap.kbps() < leastKbps)) {
-                return OptionalLong.of(leastKbps);
-            }
+            Predicate<Cap> counts = cap -> cap.fromUs() <= atUs + ReplayedSite.SLACK_US && cap.untilUs() >= sinceUs;
+ByLink least = least(site, counts.and(cap -> !isInside(cap, outage)));
+if (least(site, counts).isAnywhereBelow(least)) { return Optional.of(least); }
         }
-        return OptionalLong.empty();
+        return Optional.empty();
     }
 
-    private static boolean isInside(Cap cap, FaultSpan outage) {
+    private static ByLink least(ReplayedSite site, Predicate<Cap> counts) {
+return site.byLink(link -> link.caps().stream().filter(counts).mapToLong(Cap::kbps).min().orElseThrow()); }
+
+private static boolean isInside(Cap cap, FaultSpan outage) {
         return cap.fromUs() > outage.fromUs() + ReplayedSite.SLACK_US
                 && cap.untilUs() < outage.untilUs() - ReplayedSite.SLACK_US;
     }

@@ -1,5 +1,9 @@
 package tv.tiercast.checker.priority;
 
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
+import tv.tiercast.checker.replay.ByLink;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.stream.IntStream;
@@ -9,7 +13,7 @@ import tv.tiercast.checker.replay.PlayableTiers;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
 
-/** An upper bound on the uplink that a site may be keeping for viewers of higher priorities that wait to be raised. */
+/** An upper bound on the room of each link that a site may be keeping for viewers of higher priorities that wait to be raised. */
 final class HigherClaims {
     /** The longest that a viewer's claim to a tier may outlast its reports. */
     private static final long LONGEST_CLAIM_US = 30_000_000;
@@ -17,9 +21,7 @@ final class HigherClaims {
     private HigherClaims() {}
 
     /** All the groups that higher priorities may be waiting for, leaving out those that cannot fit anyway. */
-    static long mostKbps(ReplayedSite site, int priority, PassedOver state, long decidedAfterUs, long atUs) {
-        LongSet groups = new LongOpenHashSet();
-        long wantedKbps = 0;
+    static ByLink most(ReplayedSite site, int priority, PassedOver state, long decidedAfterUs, long atUs) { Set<List<Integer>> groups = new HashSet<>(); long[] wantedKbps = new long[site.links().size()];
         boolean sitesReportsArrived = site.outages().reportsReachedPlanner(decidedAfterUs, atUs);
         long silentSinceUs = site.outages().silentSinceUs(decidedAfterUs, LONGEST_CLAIM_US);
         for (ReplayedViewer viewer : site.table().viewers()) {
@@ -37,7 +39,7 @@ final class HigherClaims {
             double goal = state.occupancy().catalog().minScore(state.occupancy().priorityOf(viewer))
                     + PlayableTiers.SCORE_TOLERANCE;
             double lossPpm = link.lossPpm() * PassedOver.LOSS_ROUNDING;
-            long besideKbps = state.occupancy().costBesideKbps(state.squeezeFor(viewer), place.channel());
+            
             double present = menu.score(place.kbps(), lossPpm);
             double reached = present;
             for (int tier = 0; tier < menu.tiers() && reached < goal; tier++) {
@@ -45,15 +47,18 @@ final class HigherClaims {
                 boolean option = tier == 0 || kbps <= link.mostKbps() || unlimited;
                 // Under loss, a lower tier may be the better one.
                 boolean better = kbps > place.kbps() || menu.score(kbps, lossPpm) > present;
-                int costKbps = state.occupancy().catalog().costKbps(place.channel(), kbps);
-                if (better && option && besideKbps + costKbps <= state.budgetKbps()) {
-                    wantedKbps += groups.add((long) place.channel() << 32 | kbps) ? costKbps : 0;
+                if (better && option && state.alongWayOf(viewer).allMatch(each -> mayFit(viewer, kbps, each))) {
+for (int each : viewer.way()) {
+wantedKbps[each] += groups.add(List.of(each, place.channel(), kbps)) ? state.occupancy().on(each).groupKbps(place.channel(), kbps) : 0; }
                     reached = menu.score(kbps, lossPpm);
                 }
             }
         }
-        return wantedKbps;
-    }
+        return ByLink.of(wantedKbps.length, each -> wantedKbps[each]); }
+
+private static boolean mayFit(ReplayedViewer viewer, int kbps, PassedOver link) {
+int channel = viewer.committed().channel();
+return link.occupancy().costBesideKbps(link.squeezeFor(viewer), channel) + link.occupancy().groupKbps(channel, kbps) <= link.budgetKbps(); }
 
     private static boolean showedRoom(ReplayedViewer viewer, PassedOver state, LinkBounds link) {
         PlayableTiers menu = state.occupancy().menu(viewer, viewer.committed().channel());

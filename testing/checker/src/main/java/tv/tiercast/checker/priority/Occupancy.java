@@ -1,5 +1,8 @@
 package tv.tiercast.checker.priority;
 
+import java.util.function.IntToLongFunction;
+import tv.tiercast.checker.replay.Branches;
+import tv.tiercast.checker.replay.ByLink;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,12 +16,12 @@ import tv.tiercast.checker.replay.PlayableTiers;
 import tv.tiercast.checker.replay.ReplayedViewer;
 
 /**
- * What a site's committed ledger would cost under each {@link Squeeze}. A sum is brought up to date only when it is
+ * What a site's committed ledger would cost one link under each {@link Squeeze}. A sum is brought up to date only when it is
  * asked for, and only for the channels that have changed, so a question costs one channel and not the site.
  */
 final class Occupancy {
     /** Above any budget, yet small enough to add up over all channels. */
-    private static final long DEAREST_CHANNEL_KBPS = 1L << 44;
+    static final long DEAREST_CHANNEL_KBPS = 1L << 44;
 
     private static final class Sum {
         final List<Entry> stale = new ArrayList<>();
@@ -42,13 +45,42 @@ final class Occupancy {
     private final Function<ReplayedViewer, Place> places;
     private final Int2ObjectOpenHashMap<Entry> channels = new Int2ObjectOpenHashMap<>();
     private final @Nullable Sum[] sums = new Sum[Squeeze.COUNT];
-    private int askedBits;
+    private final int link;
 
-    /** @param places where the viewers that will be counted are: in the ledger, or in what is delivered */
-    Occupancy(Catalog catalog, Function<ReplayedViewer, Place> places) {
-        this.catalog = catalog;
-        this.places = places;
-    }
+/** Those of all the site's links, which count together. */
+private final List<Occupancy> all;
+
+/** Null at a site with only an uplink. */
+private final @Nullable GivingWay tree;
+
+private int askedBits;
+
+/**
+ * The uplink's.
+ *
+ * @param places where the viewers that will be counted are: in the ledger, or in what is delivered
+ */
+Occupancy(Catalog catalog, int links, Function<ReplayedViewer, Place> places) {
+this(catalog, places, new ArrayList<>(links), links == 1 ? null : new GivingWay(catalog, links));
+all.add(this);
+while (all.size() < links) { all.add(new Occupancy(catalog, places, all, tree)); }
+}
+
+private Occupancy(Catalog catalog, Function<ReplayedViewer, Place> places, List<Occupancy> all, @Nullable GivingWay tree) {
+this.catalog = catalog; this.places = places; this.link = all.size(); this.all = all; this.tree = tree; }
+
+int link() { return link; }
+
+Occupancy on(int otherLink) { return all.get(otherLink); }
+
+/** What each link carries. */
+ByLink loads() { return ByLink.of(all.size(), each -> on(each).costKbps(Squeeze.NOBODY)); }
+
+/** Whether there is one plan for all links in which the viewer has that tier. An uplink alone needs none. */
+boolean fitsTree(Squeeze squeeze, ReplayedViewer viewer, int channel, int kbps, IntToLongFunction limitKbps) {
+return tree == null || tree.fits(viewer, placeOf(viewer), channel, kbps, squeeze, limitKbps); }
+
+int groupKbps(int channel, int kbps) { return catalog.costKbps(link, channel, kbps); }
 
     Place placeOf(ReplayedViewer viewer) {
         return places.apply(viewer);
@@ -76,6 +108,11 @@ final class Occupancy {
     }
 
     void count(ReplayedViewer viewer, Place place, int viewers) {
+for (int each : viewer.way()) { on(each).countHere(viewer, place, viewers); }
+if (tree != null && place.kbps() != 0) { tree.count(viewer, place, viewers); }
+}
+
+private void countHere(ReplayedViewer viewer, Place place, int viewers) {
         if (place.kbps() == 0) {
             return;
         }
@@ -104,7 +141,7 @@ final class Occupancy {
             entry.staleBits &= ~(1 << index);
         }
         sum.stale.clear();
-        return sum.kbps + catalog.reservedKbps();
+        return sum.kbps + (link == Branches.UPLINK ? catalog.reservedKbps() : 0);
     }
 
     /** The cost of all channels but one. */
@@ -114,16 +151,16 @@ final class Occupancy {
         return counted == null ? kbps : kbps - counted[squeeze.index()];
     }
 
-    /** The cost if this viewer gave up its place for that tier, and the others were squeezed. */
+    /** The cost if this viewer, who is behind the link, gave up its place for that tier, and the others were squeezed. */
     long costWithKbps(Squeeze squeeze, ReplayedViewer viewer, int channel, int kbps) {
         return costWithKbps(squeeze, viewer, channel, kbps, catalog.maxGroups());
     }
 
     long costWithKbps(Squeeze squeeze, ReplayedViewer viewer, int channel, int kbps, int maxGroups) {
-        count(viewer, placeOf(viewer), -1);
+        countHere(viewer, placeOf(viewer), -1);
         long costKbps =
                 costBesideKbps(squeeze, channel) + entry(channel).audience.costKbps(squeeze, kbps, maxGroups);
-        count(viewer, placeOf(viewer), 1);
+        countHere(viewer, placeOf(viewer), 1);
         return costKbps;
     }
 
@@ -138,7 +175,7 @@ final class Occupancy {
     private Entry entry(int channel) {
         Entry entry = channels.get(channel);
         if (entry == null) {
-            entry = new Entry(new ChannelViewers(kbps -> catalog.costKbps(channel, kbps)));
+            entry = new Entry(new ChannelViewers(kbps -> groupKbps(channel, kbps)));
             channels.put(channel, entry);
         }
         return entry;

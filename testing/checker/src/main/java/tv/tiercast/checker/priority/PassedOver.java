@@ -1,5 +1,9 @@
 package tv.tiercast.checker.priority;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.function.IntPredicate;
+import tv.tiercast.checker.replay.ByLink;
 import static tv.tiercast.checker.replay.PlayableTiers.SCORE_TOLERANCE;
 
 import tv.tiercast.checker.replay.Place;
@@ -9,26 +13,35 @@ import tv.tiercast.checker.replay.ReplayedViewer;
 /**
  * The definition. A viewer is passed over when it is below its goal or parked, and it alone could have a better place,
  * within the budget and {@code max_groups}, if only lower priorities were lowered and free uplink were used.
+ * What fits is asked of the whole tree, and what things cost of the {@code occupancy}'s link.
+ *
+ * @param holdsBack the links on which the last 1% does not count as free
  */
-record PassedOver(Occupancy occupancy, long budgetKbps, boolean holdsBack) {
+record PassedOver(Occupancy occupancy, ByLink budgets, IntPredicate holdsBack) {
     /** A site may leave 1% of its budget unspent, rather than raise a viewer or fit a cut exactly. */
     private static final double USABLE_SHARE = 0.99;
 
     /** A filter rounds loss to a factor of two, so it may plan with this many times what was reported. */
     static final double LOSS_ROUNDING = 1.5;
 
-    PassedOver(Occupancy occupancy, long budgetKbps) {
-        this(occupancy, budgetKbps, false);
-    }
+    PassedOver(Occupancy occupancy, ByLink budgets) { this(occupancy, budgets, link -> false); }
+
+PassedOver on(int link) { return link == occupancy.link() ? this : new PassedOver(occupancy.on(link), budgets, holdsBack); }
+
+/** The same site, seen from each link that the viewer is behind. */
+Stream<PassedOver> alongWayOf(ReplayedViewer viewer) { return viewer.way().stream().map(this::on); }
+
+long budgetKbps() { return budgets.kbps(occupancy.link()); }
 
     /** The same site, where the last 1% does not count as free for a viewer that has a picture. */
     PassedOver holdingBack() {
-        return new PassedOver(occupancy, budgetKbps, true);
+        return new PassedOver(occupancy, budgets, link -> true);
     }
 
     /** The same, but only if no more than that is free. A large step that ends in the last 1% is owed like any other. */
     PassedOver holdingBackIfSpent() {
-        return occupancy.costKbps(Squeeze.NOBODY) >= usableKbps() ? holdingBack() : this;
+        ByLink loads = occupancy.loads();
+return new PassedOver(occupancy, budgets, link -> loads.kbps(link) >= on(link).usableKbps());
     }
 
     /** Whether the viewer is parked, or scores below its priority's minimum even without loss. */
@@ -64,8 +77,7 @@ record PassedOver(Occupancy occupancy, long budgetKbps, boolean holdsBack) {
                                 viewer,
                                 occupancy.placeOf(viewer).channel(),
                                 menu.kbps(tier),
-                                Integer.MAX_VALUE)
-                        > budgetKbps;
+                                Integer.MAX_VALUE) > budgetKbps();
             }
         }
         return false;
@@ -113,26 +125,25 @@ record PassedOver(Occupancy occupancy, long budgetKbps, boolean holdsBack) {
     boolean fits(ReplayedViewer viewer, int kbps, Squeeze squeeze) {
         int channel = occupancy.placeOf(viewer).channel();
         long limitKbps = limitKbps(viewer);
-        return occupancy.costBesideKbps(squeeze, channel) + occupancy.catalog().costKbps(channel, kbps) <= limitKbps
-                && occupancy.costWithKbps(squeeze, viewer, channel, kbps) <= limitKbps;
-    }
+        return occupancy.costBesideKbps(squeeze, channel) + occupancy.groupKbps(channel, kbps) <= limitKbps && occupancy.costWithKbps(squeeze, viewer, channel, kbps) <= limitKbps
+&& occupancy.fitsTree(squeeze, viewer, channel, kbps, link -> on(link).limitKbps(viewer)); }
 
     private long limitKbps(ReplayedViewer viewer) {
-        return occupancy.placeOf(viewer).isParked() || !holdsBack ? budgetKbps : usableKbps();
+        return occupancy.placeOf(viewer).isParked() || !holdsBack.test(occupancy.link()) ? budgetKbps() : usableKbps();
     }
 
     long usableKbps() {
-        return (long) (budgetKbps * USABLE_SHARE);
+        return (long) (budgetKbps() * USABLE_SHARE);
     }
 
     /** The same site, with some of its budget set aside. */
-    PassedOver lessKbps(long keptKbps) {
-        return keptKbps == 0 ? this : new PassedOver(occupancy, budgetKbps - keptKbps, holdsBack);
-    }
+    PassedOver less(ByLink kept) { return under(budgets.with(kept, Math::subtractExact)); }
 
-    String describeLoad() {
-        return "with " + occupancy.costKbps(Squeeze.NOBODY) + " kbit/s in use of " + budgetKbps;
-    }
+PassedOver under(ByLink others) { return new PassedOver(occupancy, others, holdsBack); }
+
+    /** From the viewer's own link up. */
+String describeLoad(ReplayedViewer viewer) {
+return alongWayOf(viewer).map(link -> link.occupancy.costKbps(Squeeze.NOBODY) + " kbit/s in use of " + link.budgetKbps()).collect(Collectors.joining(", and above that ", "with ", "")); }
 
     /** It must be so for any loss that the site may have planned with, which the two extremes settle. */
     private static boolean isBetter(PlayableTiers menu, int kbps, int thanKbps, Ceiling ceiling) {

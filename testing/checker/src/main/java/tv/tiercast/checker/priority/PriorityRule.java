@@ -1,5 +1,8 @@
 package tv.tiercast.checker.priority;
 
+import java.util.Optional;
+import tv.tiercast.checker.replay.ReplayedLink;
+import tv.tiercast.checker.replay.ByLink;
 import static tv.tiercast.checker.replay.Promise.PRIORITY;
 
 import java.util.ArrayDeque;
@@ -45,14 +48,14 @@ public final class PriorityRule implements PromiseRule {
 
     private long committedUs = Long.MIN_VALUE / 2;
 
-    /** The newest budget that was not one of the {@link EndedCuts}. */
-    private long heardKbps;
+    /** Each link's newest budget that was not one of the {@link EndedCuts}. */
+private final long[] heardKbps;
 
-    /** The load before the fallback that the next commit answers, if it does. */
-    private long unfallenKbps;
+/** The loads before the fallback that the next commit answers, if it does. */
+private @Nullable ByLink unfallen;
 
-    /** What the groups cost after the last step. */
-    private long deliveredKbps;
+/** What the groups cost after the last step. */
+private ByLink carried;
 
     /** Those whom the present install lowers by a record that stands, and has been judged by itself. */
     private final Set<ReplayedViewer> loweredAnyway = new HashSet<>();
@@ -63,6 +66,8 @@ public final class PriorityRule implements PromiseRule {
         this.raising = new Raising(site, ceilings);
         this.progress = new Progress(site, ceilings);
         this.forced = new ForcedPlaces(site);
+this.heardKbps = new long[site.links().size()];
+this.carried = site.byLink(ReplayedLink::assignedKbps);
     }
 
     @Override
@@ -78,24 +83,8 @@ public final class PriorityRule implements PromiseRule {
             state = null;
             return;
         }
-        if (before != null && commit.kind() == Commit.Kind.FALLBACK && isOnlyTheSitesCut(commit)) {
-            long loadKbps = before.occupancy().costKbps(Squeeze.NOBODY);
-            raising.onBudget(heardKbps, site.table().budgetKbps(), loadKbps, commit.acceptedUs());
-            heardKbps = site.table().budgetKbps();
-        } else if (before != null
-                && commit.budgetKbps() != heardKbps
-                && commit.budgetKbps()
-                        >= EndedCuts.leastBudgetKbps(site, commit.acceptedUs()).orElse(0)) {
-            // A fallback has already lowered the load, but the dip counts by what it was.
-            long loadKbps = Math.max(unfallenKbps, before.occupancy().costKbps(Squeeze.NOBODY));
-            raising.onBudget(heardKbps, commit.budgetKbps(), loadKbps, commit.acceptedUs());
-            heardKbps = commit.budgetKbps();
-        } else if (before == null) {
-            heardKbps = commit.budgetKbps();
-        }
-        unfallenKbps = before != null && commit.kind() == Commit.Kind.FALLBACK
-                ? before.occupancy().costKbps(Squeeze.NOBODY)
-                : 0;
+        site.links().forEach(link -> followBudget(link, commit, before));
+unfallen = before != null && commit.kind() == Commit.Kind.FALLBACK ? before.occupancy().loads() : null;
         boolean sameCatalog = before != null && before.occupancy().catalog().equals(catalog);
         PassedOver after = before != null && sameCatalog ? apply(commit, before) : rebuild(commit, catalog);
         state = after;
@@ -111,7 +100,7 @@ public final class PriorityRule implements PromiseRule {
             return;
         }
         noteLoweredAnyway(commit, after);
-        boolean refit = before == null || !sameCatalog || commit.budgetKbps() < before.budgetKbps();
+        boolean refit = before == null || !sameCatalog || commit.budgets().isAnywhereBelow(before.budgets());
         if (commit.kind() == Commit.Kind.OPENING) {
             site.judge(Check.OPENING);
         }
@@ -169,15 +158,28 @@ public final class PriorityRule implements PromiseRule {
         }
     }
 
-    /** Whether the site fell back for a cut that no record has carried yet. It counts for the hold all the same. */
-    private boolean isOnlyTheSitesCut(Commit fallback) {
-        return site.table().fallbackNumber() != 0
-                && site.table().budgetKbps() < Math.min(heardKbps, fallback.budgetKbps());
-    }
+    private void followBudget(ReplayedLink link, Commit commit, @Nullable PassedOver before) {
+int number = link.number();
+long budgetKbps = commit.budgets().kbps(number);
+if (before == null) { heardKbps[number] = budgetKbps; return; }
+long loadKbps = before.occupancy().on(number).costKbps(Squeeze.NOBODY);
+if (commit.kind() == Commit.Kind.FALLBACK && isOnlyTheSitesCut(link, budgetKbps)) {
+raising.onBudget(number, heardKbps[number], link.budgetKbps(), loadKbps, commit.acceptedUs());
+heardKbps[number] = link.budgetKbps();
+} else if (budgetKbps != heardKbps[number] && budgetKbps >= EndedCuts.leastBudgets(site, commit.acceptedUs()).map(least -> least.kbps(number)).orElse(0L)) {
+// A fallback has already lowered the load, but the dip counts by what it was.
+long unfallenKbps = unfallen == null ? 0 : unfallen.kbps(number);
+raising.onBudget(number, heardKbps[number], budgetKbps, Math.max(unfallenKbps, loadKbps), commit.acceptedUs());
+heardKbps[number] = budgetKbps;
+} }
 
-    private void noteLoweredAnyway(Commit commit, PassedOver after) {
-        OptionalLong uncutKbps = EndedCuts.leastBudgetKbps(site, commit.acceptedUs());
-        if (!commit.kind().isOneRecord() || uncutKbps.isEmpty() || commit.budgetKbps() < uncutKbps.getAsLong()) {
+/** Whether the site fell back for a cut that no record has carried yet. It counts for the hold all the same. */
+private boolean isOnlyTheSitesCut(ReplayedLink link, long committedKbps) {
+return site.table().fallbackNumber() != 0 && link.budgetKbps() < Math.min(heardKbps[link.number()], committedKbps); }
+
+private void noteLoweredAnyway(Commit commit, PassedOver after) {
+Optional<ByLink> uncut = EndedCuts.leastBudgets(site, commit.acceptedUs());
+if (!commit.kind().isOneRecord() || uncut.isEmpty() || commit.budgets().isAnywhereBelow(uncut.get())) {
             return;
         }
         for (Placement move : commit.placements()) {
@@ -197,8 +199,7 @@ public final class PriorityRule implements PromiseRule {
     private void checkFallback(DeliveryStep step, Catalog catalog) {
         site.judge(Check.LOWERING_BY_FALLBACK);
         PassedOver delivered = new PassedOver(
-                        new Occupancy(catalog, ReplayedViewer::place),
-                        site.table().budgetKbps())
+                        new Occupancy(catalog, site.links().size(), ReplayedViewer::place), site.table().budgets())
                 .holdingBack();
         site.table().viewers().forEach(viewer -> delivered.occupancy().count(viewer, viewer.place(), 1));
         for (DeliveryStep.Move move : step.moves()) {
@@ -212,7 +213,7 @@ public final class PriorityRule implements PromiseRule {
                         step.atUs(),
                         "at priority " + move.viewer().priority() + " a fallback lowered it from " + move.from()
                                 + " to " + move.to() + ", though it could have had " + kbps + ", "
-                                + delivered.describeLoad());
+                                + delivered.describeLoad(move.viewer()));
                 return;
             }
         }
@@ -220,15 +221,15 @@ public final class PriorityRule implements PromiseRule {
 
     /** A site that returns is given the net result, so nobody is lowered for a cut that is over. */
     private void checkEndedCuts(DeliveryStep step) {
-        long beforeKbps = deliveredKbps;
-        deliveredKbps = site.table().assignedKbps();
+        ByLink before = carried;
+carried = site.byLink(ReplayedLink::assignedKbps);
         PassedOver now = state;
-        long leastKbps = EndedCuts.leastBudgetKbps(site, step.acceptedUs()).orElse(-1);
-        if (now == null || !step.installed() || site.table().fallbackNumber() != 0 || leastKbps < beforeKbps) {
+        ByLink least = EndedCuts.leastBudgets(site, step.acceptedUs()).orElse(null);
+        if (now == null || !step.installed() || site.table().fallbackNumber() != 0 || least == null || least.isAnywhereBelow(before)) {
             return;
         }
         site.judge(Check.ENDED_CUT);
-        PassedOver uncut = new PassedOver(now.occupancy(), leastKbps).holdingBack();
+        PassedOver uncut = new PassedOver(now.occupancy(), least).holdingBack();
         long decidedAfterUs = site.outages().decidedAfterUs(step.acceptedUs(), step.acceptedUs());
         step.moves().stream()
                 .filter(move -> move.isDown()
@@ -248,7 +249,7 @@ public final class PriorityRule implements PromiseRule {
                         move.viewer(),
                         step.atUs(),
                         "it was lowered from " + move.from() + " to " + move.to()
-                                + " by a cut that had ended before the site heard of it, " + uncut.describeLoad()));
+                                + " by a cut that had ended before the site heard of it, " + uncut.describeLoad(move.viewer())));
     }
 
     @Override
@@ -290,7 +291,7 @@ public final class PriorityRule implements PromiseRule {
     }
 
     private PassedOver apply(Commit commit, PassedOver before) {
-        PassedOver after = new PassedOver(before.occupancy(), commit.budgetKbps());
+        PassedOver after = new PassedOver(before.occupancy(), commit.budgets());
         for (Placement placement : commit.placements()) {
             if (!placement.from().sameGroup(placement.to())) {
                 after.occupancy().move(placement.viewer(), placement.from(), placement.to());
@@ -305,7 +306,7 @@ public final class PriorityRule implements PromiseRule {
     }
 
     private PassedOver rebuild(Commit commit, Catalog catalog) {
-        PassedOver after = new PassedOver(new Occupancy(catalog, ReplayedViewer::committed), commit.budgetKbps());
+        PassedOver after = new PassedOver(new Occupancy(catalog, site.links().size(), ReplayedViewer::committed), commit.budgets());
         for (ReplayedViewer viewer : site.table().viewers()) {
             after.occupancy().count(viewer, viewer.committed(), 1);
             raising.onPlaced(viewer, after);
@@ -349,14 +350,15 @@ public final class PriorityRule implements PromiseRule {
                             ? kept.orHigher(ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs()))
                             : kept;
             site.judge(commit.kind() == Commit.Kind.CUT ? Check.LOWERING_BY_CUT : Check.LOWERING);
-            int kbps = after.tierKbps(viewer, ceiling);
+            if (viewer.way().size() > 1) { site.judge(Check.LOWERING_ON_A_BRANCH); }
+int kbps = after.tierKbps(viewer, ceiling);
             if (kbps != 0) {
                 site.report(
                         PRIORITY,
                         viewer,
                         commit.acceptedUs(),
                         "at priority " + viewer.priority() + " it was lowered from " + presentKbps + " to " + move.to()
-                                + ", though it could have had " + kbps + ", " + after.describeLoad());
+                                + ", though it could have had " + kbps + ", " + after.describeLoad(viewer));
                 return; // one finding for a record, or a single cut would crowd out all others
             }
         }

@@ -1,5 +1,7 @@
 package tv.tiercast.checker.priority;
 
+import java.util.stream.IntStream;
+import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
@@ -20,25 +22,26 @@ final class Progress {
     private final ReplayedSite site;
     private final Ceilings ceilings;
     private long steadySinceUs;
-    private long leastKbps;
-    private long mostKbps;
+    private ByLink least;
+private ByLink most;
     private long lookedUs = Long.MIN_VALUE / 2;
 
     Progress(ReplayedSite site, Ceilings ceilings) {
         this.site = site;
         this.ceilings = ceilings;
+this.least = site.table().budgets();
+this.most = least;
     }
 
     void onCommit(Commit commit, boolean sameCatalog) {
-        leastKbps = Math.min(leastKbps, commit.budgetKbps());
-        mostKbps = Math.max(mostKbps, commit.budgetKbps());
-        if (!sameCatalog
-                || leastKbps < (1 - WOBBLE) * mostKbps
+        least = least.with(commit.budgets(), Math::min);
+most = most.with(commit.budgets(), Math::max);
+if (!sameCatalog || IntStream.range(0, least.links()).anyMatch(link -> least.kbps(link) < (1 - WOBBLE) * most.kbps(link))
                 || !commit.refusals().isEmpty()
                 || commit.placements().stream().anyMatch(Progress::followsAnInput)) {
             steadySinceUs = commit.acceptedUs();
-            leastKbps = commit.budgetKbps();
-            mostKbps = commit.budgetKbps();
+            least = commit.budgets();
+most = least;
         }
     }
 
@@ -58,7 +61,7 @@ final class Progress {
             return;
         }
         site.judge(Check.STEADY_STATE);
-        PassedOver state = new PassedOver(occupancy, leastKbps).holdingBackIfSpent();
+        PassedOver state = new PassedOver(occupancy, least).holdingBackIfSpent();
         for (ReplayedViewer viewer : site.table().viewers()) {
             int kbps = state.isShort(viewer) ? state.tierKbps(viewer, ceilings.toRise(viewer, fromUs, atUs)) : 0;
             if (kbps != 0) {
@@ -68,7 +71,7 @@ final class Progress {
                         atUs,
                         "at priority " + viewer.priority() + " it was left at " + viewer.committed()
                                 + ", though it could have had " + kbps + " and nothing had changed for "
-                                + (atUs - steadySinceUs) / 1_000_000 + " s, " + state.describeLoad());
+                                + (atUs - steadySinceUs) / 1_000_000 + " s, " + state.describeLoad(viewer));
                 return;
             }
         }

@@ -1,5 +1,7 @@
 package tv.tiercast.checker.priority;
 
+import java.util.List;
+import tv.tiercast.checker.replay.ByLink;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,7 +23,10 @@ final class Raising {
     private final ReplayedSite site;
     private final Ceilings ceilings;
 
-    private final StatedHold hold = new StatedHold();
+    
+/** By link. */
+private final List<StatedHold> holds;
+
     private final Waiting waiting = new Waiting();
     private final Map<ReplayedViewer, Shortfall> shortfalls = new LinkedHashMap<>();
     private long lookedUs = Long.MIN_VALUE / 2;
@@ -29,12 +34,13 @@ final class Raising {
     Raising(ReplayedSite site, Ceilings ceilings) {
         this.site = site;
         this.ceilings = ceilings;
+this.holds = site.links().stream().map(link -> new StatedHold()).toList();
     }
 
-    void onBudget(long oldKbps, long newKbps, long loadKbps, long atUs) {
+    void onBudget(int link, long oldKbps, long newKbps, long loadKbps, long atUs) {
+StatedHold hold = holds.get(link);
         hold.onBudget(oldKbps, newKbps, loadKbps, atUs);
-        if (hold.isFlapping() && newKbps < (1 - Progress.WOBBLE) * oldKbps) {
-            waiting.clear();
+        if (hold.isFlapping() && newKbps < (1 - Progress.WOBBLE) * oldKbps) { waiting.forgetBehind(link);
         }
     }
 
@@ -62,7 +68,7 @@ final class Raising {
     /** The viewer lost a tier that its link could carry. It was for budget if that tier's rate is not free. */
     void onLowered(Placement move, Ceiling kept, PassedOver state) {
         Shortfall shortfall = shortfalls.get(move.viewer());
-        if (shortfall != null && state.occupancy().costKbps(Squeeze.NOBODY) + kept.kbps() > state.usableKbps()) {
+        if (shortfall != null && state.alongWayOf(move.viewer()).anyMatch(link -> link.occupancy().costKbps(Squeeze.NOBODY) + kept.kbps() > link.usableKbps())) {
             shortfall.blameBudget();
         }
     }
@@ -89,29 +95,29 @@ final class Raising {
         long elapsedUs = served && site.watched(lookedUs, atUs) ? atUs - lookedUs : 0;
         boolean reportsArrived = site.outages().reportsReachedAgent(atUs - elapsedUs, atUs);
         lookedUs = atUs;
-        hold.forgive(atUs);
-        Map<Integer, Long> claimedAbove = new HashMap<>();
+        holds.forEach(hold -> hold.forgive(atUs));
+Map<Integer, ByLink> claimedAbove = new HashMap<>();
         shortfalls.forEach((viewer, shortfall) -> {
             Ceiling ceiling = reportsArrived ? ceilings.toRise(viewer, atUs - elapsedUs, atUs) : Ceiling.LOWEST;
             if (ceiling.kbps() > 0 && served) {
                 shortfall.onMeasured(ceiling, atUs);
-                if (state.lacksUplink(viewer, ceiling)) {
+                if (state.alongWayOf(viewer).anyMatch(link -> link.lacksUplink(viewer, ceiling))) {
                     shortfall.blameBudget();
                 }
             }
             int kbps = state.tierKbps(viewer, ceiling);
             // A picture comes before any higher priority's shortfall.
             if (kbps != 0 && !viewer.committed().isParked()) {
-                long claimedKbps = claimedAbove.computeIfAbsent(
+                ByLink claimed = claimedAbove.computeIfAbsent(
                         state.occupancy().priorityOf(viewer),
-                        priority -> HigherClaims.mostKbps(site, priority, state, atUs - elapsedUs, atUs));
-                kbps = state.lessKbps(claimedKbps).tierKbps(viewer, ceiling);
+                        priority -> HigherClaims.most(site, priority, state, atUs - elapsedUs, atUs));
+                kbps = state.less(claimed).tierKbps(viewer, ceiling);
             }
-            long waitedUs = waiting.note(viewer, kbps, state.budgetKbps(), elapsedUs, atUs - unchangedSinceUs);
+            long waitedUs = waiting.note(viewer, kbps, state.budgets(), elapsedUs, atUs - unchangedSinceUs);
             if (kbps != 0) {
                 site.judge(Check.WAIT);
             }
-            if (waitedUs > hold.longestWaitUs(viewer, state.occupancy().priorityOf(viewer))) {
+            if (viewer.way().stream().allMatch(link -> waitedUs > holds.get(link).longestWaitUs(viewer, state.occupancy().priorityOf(viewer)))) {
                 waiting.forget(viewer);
                 report(viewer, atUs, "it could have had " + kbps + " for " + waitedUs / 1_000 + " ms", state);
             }
@@ -119,6 +125,9 @@ final class Raising {
     }
 
     void checkRoomWasKept(Commit commit, PassedOver state) {
+site.links().forEach(link -> checkRoomWasKeptOn(state.on(link.number()), commit)); }
+
+private void checkRoomWasKeptOn(PassedOver state, Commit commit) {
         long freeKbps = state.budgetKbps() - state.occupancy().costKbps(Squeeze.NOBODY);
         if (shortfalls.isEmpty() || freeKbps >= state.occupancy().catalog().highestKbps()) {
             return;
@@ -151,12 +160,12 @@ final class Raising {
         }
     }
 
-    /** The ceilings of those of a priority who are short. */
+    /** The ceilings of those of a priority who are short, and behind the link. */
     private Map<ReplayedViewer, Ceiling> claims(int priority, Commit commit, PassedOver state) {
         boolean measured = site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());
         Map<ReplayedViewer, Ceiling> claims = new LinkedHashMap<>();
         shortfalls.forEach((viewer, shortfall) -> {
-            if (state.occupancy().priorityOf(viewer) == priority) {
+            if (state.occupancy().priorityOf(viewer) == priority && viewer.isBehind(state.occupancy().link())) {
                 Ceiling now = measured
                         ? ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs())
                         : Ceiling.LOWEST;
@@ -180,6 +189,6 @@ final class Raising {
                 viewer,
                 atUs,
                 "at priority " + state.occupancy().priorityOf(viewer) + " it was left at " + viewer.committed()
-                        + ", though " + what + ", " + state.describeLoad());
+                        + ", though " + what + ", " + state.describeLoad(viewer));
     }
 }

@@ -1,5 +1,8 @@
 package tv.tiercast.checker.priority;
 
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import tv.tiercast.checker.replay.ByLink;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -17,7 +20,7 @@ import tv.tiercast.checker.replay.Request;
 final class Refusals {
     private static final long KEPT_US = 10_000_000;
 
-    /** {@code lackedKbps} is how much more room the request needed. */
+    /** {@code lackedKbps} is how much more room the request needed, on the link that lacked most. */
     private record Claim(Refused request, long lackedKbps, int requestsSent, long decidedAfterUs, long acceptedUs) {}
 
     /** A request that may have been refused in a record that went by unseen, before {@code byUs}. */
@@ -33,7 +36,7 @@ final class Refusals {
     }
 
     void remember(Refused request, PassedOver state, Commit commit) {
-        long lackedKbps = floorWithKbps(request, state) - state.budgetKbps();
+        long lackedKbps = lackKbps(request, state);
         claims.add(new Claim(
                 request,
                 lackedKbps,
@@ -80,13 +83,10 @@ final class Refusals {
     }
 
     /** The most that the site may keep from this priority's requests, for higher ones that it has refused. */
-    private long keptKbps(int priority, PassedOver state) {
-        return keptFrom(priority)
-                .mapToLong(
-                        request -> state.occupancy().catalog().costKbps(request.channel(), lowestKbps(request, state)))
-                .filter(kbps -> kbps <= state.budgetKbps())
-                .sum();
-    }
+    private ByLink kept(int priority, PassedOver state) {
+return site.byLink(link -> keptFrom(priority).filter(request -> request.viewer().isBehind(link.number()))
+.mapToLong(request -> state.occupancy().on(link.number()).groupKbps(request.channel(), lowestKbps(request, state)))
+.filter(kbps -> kbps <= state.budgets().kbps(link.number())).sum()); }
 
     /**
      * A request may be refused only if its lowest tier does not fit with its own and lower priorities on their lowest
@@ -95,46 +95,41 @@ final class Refusals {
     void check(Refused request, PassedOver state, long decidedAfterUs, long atUs) {
         ReplayedViewer viewer = request.viewer();
         int lowestKbps = lowestKbps(request, state);
-        long costKbps = state.occupancy()
-                        .costWithKbps(Squeeze.below(request.priority() - 1), viewer, request.channel(), lowestKbps)
-                + keptKbps(request.priority(), state);
         site.judge(Check.REFUSAL);
-        if (lowestKbps == 0) {
-            return;
-        }
-        if (request.priority() == 1 && state.occupancy().catalog().mayPark(1)) {
-            costKbps = state.occupancy().costWithKbps(Squeeze.toResume(1), viewer, request.channel(), lowestKbps);
-        }
-        if (costKbps > state.budgetKbps()) {
+if (lowestKbps == 0) { return; }
+Squeeze squeeze = request.priority() == 1 && state.occupancy().catalog().mayPark(1) ? Squeeze.toResume(1) : Squeeze.below(request.priority() - 1);
+long costKbps = state.occupancy().costWithKbps(squeeze, viewer, request.channel(), lowestKbps);
+Predicate<PassedOver> fits = room -> costKbps <= room.budgetKbps() && room.occupancy().fitsTree(squeeze, viewer, request.channel(), lowestKbps, room.budgets()::kbps);
+PassedOver unkept = state.less(kept(request.priority(), state));
+if (!fits.test(unkept)) {
             if (isAmple(request, state, decidedAfterUs, atUs)) {
                 site.report(
                         Promise.PRIORITY,
                         viewer,
                         atUs,
                         "at priority " + request.priority() + " it was refused channel " + request.channel()
-                                + " for max_groups, though the budget did not bind, " + state.describeLoad());
+                                + " for max_groups, though the budget did not bind, " + state.describeLoad(viewer));
             }
             return;
         }
-        long wantedKbps = HigherClaims.mostKbps(site, request.priority(), state, decidedAfterUs, atUs);
-        if (wantedKbps == 0 || costKbps + wantedKbps <= state.budgetKbps()) {
+        PassedOver unwanted = unkept.less(HigherClaims.most(site, request.priority(), state, decidedAfterUs, atUs));
+if (fits.test(unwanted)) {
             site.report(
                     Promise.PRIORITY,
                     viewer,
                     atUs,
                     "at priority " + request.priority() + " it was refused channel " + request.channel()
                             + ", though its lowest tier and all that higher priorities could use cost "
-                            + (costKbps + wantedKbps) + " kbit/s of a budget of " + state.budgetKbps());
+                            + (costKbps + state.budgetKbps() - unwanted.budgetKbps()) + " kbit/s of a budget of " + state.budgetKbps() + (viewer.way().size() == 1 ? "" : ", " + state.describeLoad(viewer)));
         }
     }
 
     /** Only while the budget binds may a request be refused because {@code max_groups} would lower a higher priority. */
     private boolean isAmple(Refused request, PassedOver state, long decidedAfterUs, long atUs) {
-        long wantedKbps = state.occupancy().costKbps(Squeeze.NOBODY)
-                + keptKbps(request.priority(), state)
-                + state.occupancy().catalog().highestKbps();
-        return wantedKbps <= state.usableKbps()
-                && HigherClaims.mostKbps(site, Squeeze.LOWEST + 1, state, decidedAfterUs, atUs) == 0;
+        ByLink wanted = state.occupancy().loads().with(kept(request.priority(), state), Long::sum);
+int highestKbps = state.occupancy().catalog().highestKbps();
+return IntStream.range(0, wanted.links()).allMatch(link -> wanted.kbps(link) + highestKbps <= state.on(link).usableKbps())
+&& HigherClaims.most(site, Squeeze.LOWEST + 1, state, decidedAfterUs, atUs).equals(site.byLink(link -> 0));
     }
 
     /** No lower priority's request may take room that has come free for a refused request. A resumption may. */
@@ -152,10 +147,10 @@ final class Refusals {
                 continue;
             }
             site.judge(Check.ROOM_OF_THE_REFUSED);
-            LongSupplier lack = () -> floorWithKbps(claim.request, state) - state.budgetKbps();
+            LongSupplier lack = () -> lackKbps(claim.request, state);
             long wouldLackKbps = state.occupancy().without(lower, lack);
             boolean cameFree = wouldLackKbps <= 0 || wouldLackKbps < claim.lackedKbps;
-            LongSupplier floor = () -> state.occupancy().costKbps(Squeeze.EVERYONE);
+            LongSupplier floor = () -> state.alongWayOf(viewer).mapToLong(link -> link.occupancy().costKbps(Squeeze.EVERYONE)).sum();
             boolean addsUplink = floor.getAsLong() > state.occupancy().without(lower, floor);
             if (cameFree && addsUplink && lack.getAsLong() > Math.max(0, wouldLackKbps) && couldEverFit(claim, state)) {
                 site.report(
@@ -182,21 +177,12 @@ final class Refusals {
     private static boolean couldEverFit(Claim claim, PassedOver state) {
         ReplayedViewer viewer = claim.request.viewer();
         Squeeze lowerOnesGone = new Squeeze(claim.request.priority() - 1, claim.request.priority());
-        return state.occupancy()
-                        .costWithKbps(lowerOnesGone, viewer, claim.request.channel(), lowestKbps(claim.request, state))
-                <= state.budgetKbps();
+        return state.alongWayOf(viewer).allMatch(link -> link.occupancy().costWithKbps(lowerOnesGone, viewer, claim.request.channel(), lowestKbps(claim.request, state)) <= link.budgetKbps());
     }
 
     /** Uplink alone. A group too many would make every other request look like a taking of its room. */
-    private static long floorWithKbps(Refused request, PassedOver state) {
-        return state.occupancy()
-                .costWithKbps(
-                        Squeeze.EVERYONE,
-                        request.viewer(),
-                        request.channel(),
-                        lowestKbps(request, state),
-                        Integer.MAX_VALUE);
-    }
+    private static long lackKbps(Refused request, PassedOver state) {
+return state.alongWayOf(request.viewer()).mapToLong(link -> link.occupancy().costWithKbps(Squeeze.EVERYONE, request.viewer(), request.channel(), lowestKbps(request, state), Integer.MAX_VALUE) - link.budgetKbps()).max().orElseThrow(); }
 
     /** In the present catalog, which may be newer than the refusal. */
     private static int lowestKbps(Refused request, PassedOver state) {

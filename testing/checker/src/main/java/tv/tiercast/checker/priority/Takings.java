@@ -10,7 +10,7 @@ import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.ReplayedViewer;
 
-/** What one record gave to the priorities below a given one, and whether that was room which a viewer waits for. */
+/** What one record gave of a link to the priorities below a given one, and whether that was room which a viewer waits for. */
 final class Takings {
     /** Without the takers, the viewer could have had that tier. */
     record Loss(ReplayedViewer viewer, int kbps, List<Placement> takers) {}
@@ -36,7 +36,7 @@ final class Takings {
         this.commit = commit;
         this.state = state;
         this.occupancy = state.occupancy();
-        List<Placement> lower = select(commit.placements(), taker -> occupancy.priorityOf(taker) > priority);
+        List<Placement> lower = select(commit.placements(), taker -> occupancy.priorityOf(taker) > priority && taker.viewer().isBehind(occupancy.link()));
         admissions = select(lower, taker -> !taker.isMove() && taker.to().kbps() > 0);
         gains = select(lower, this::gains);
         Squeeze floor = Squeeze.below(priority);

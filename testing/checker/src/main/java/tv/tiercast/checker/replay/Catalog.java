@@ -1,5 +1,7 @@
 package tv.tiercast.checker.replay;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -24,7 +26,8 @@ public final class Catalog {
     private final NetworkConfig network;
     private final Map<String, Int2ObjectMap<PlayableTiers>> menus = new HashMap<>();
     private final Long2IntOpenHashMap charges = new Long2IntOpenHashMap(0);
-    private int highestKbps;
+    private final LongSet reserved = new LongOpenHashSet(0);
+private int highestKbps;
     private long reservedKbps;
 
     private final SiteTiers tiers;
@@ -42,7 +45,7 @@ public final class Catalog {
         }
         for (ReservedTier tier : tiers.getReservedList()) {
             reservedKbps += costKbps(tier.getChannel(), tier.getKbps());
-            charges.put((long) tier.getChannel() << 32 | tier.getKbps(), 0);
+            reserved.add((long) tier.getChannel() << 32 | tier.getKbps());
         }
         for (ChannelConfig channel : network.getChannelsList()) {
             channel.getTiersList().forEach(tier -> highestKbps = Math.max(highestKbps, tier.getKbps()));
@@ -82,9 +85,18 @@ public final class Catalog {
         return viewer.priority();
     }
 
-    /** What a group adds to the load. That is its rate, unless its stream brings more or it is reserved. */
+    /** What a group adds to the uplink's load. That is its rate, unless its stream brings more or it is reserved. */
     public int costKbps(int channel, int kbps) {
-        return charges.isEmpty() ? kbps : charges.getOrDefault((long) channel << 32 | kbps, kbps);
+        return costKbps(Branches.UPLINK, channel, kbps);
+    }
+
+    /** A reserved tier is paid in advance on the uplink only. */
+    public int costKbps(int link, int channel, int kbps) {
+        long group = (long) channel << 32 | kbps;
+        if (link == Branches.UPLINK && !reserved.isEmpty() && reserved.contains(group)) {
+            return 0;
+        }
+        return charges.isEmpty() ? kbps : charges.getOrDefault(group, kbps);
     }
 
     public boolean isUnavailable(int channel, int kbps) {

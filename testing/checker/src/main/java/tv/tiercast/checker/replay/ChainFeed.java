@@ -76,7 +76,7 @@ final class ChainFeed {
         commits.expectOpening(snapshot.getVersion());
         log.forEach(this::carry);
         takeFallback();
-        if (site.isInGap() && mayHaveCutUnseen(decision.getBudgetKbps())) {
+        if (site.isInGap() && site.links().stream().anyMatch(link -> mayHaveCutUnseen(link, commits.budgetsAfter(decision).kbps(link.number())))) {
             takeLowerings(snapshot);
         }
         open(decision);
@@ -94,9 +94,8 @@ final class ChainFeed {
     }
 
     /** The forwarder may have saved a cut in its last moment, which neither a watcher nor the controllers got. */
-    private boolean mayHaveCutUnseen(long openingKbps) {
-        return site.caps().stream()
-                .anyMatch(cap -> cap.kbps() < site.table().assignedKbps()
+    private boolean mayHaveCutUnseen(ReplayedLink link, long openingKbps) { return link.caps().stream()
+                .anyMatch(cap -> cap.kbps() < link.assignedKbps()
                         && cap.kbps() != openingKbps // the opening is judged by that one itself
                         && cap.fromUs() <= commits.acceptedUs()
                         && cap.untilUs() >= commits.undatedAfterUs()

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record Commit(
         Kind kind,
         long version,
-        long budgetKbps,
+        ByLink budgets,
         @Nullable Catalog catalog,
         long decidedAfterUs,
         long acceptedUs,
@@ -91,7 +91,9 @@ public record Commit(
         }
     }
 
-    /** The tier that the viewer had when this was planned. */
+    public long budgetKbps() { return budgets.kbps(Branches.UPLINK); }
+
+/** The tier that the viewer had when this was planned. */
     public int presentKbps(Placement move) {
         return kind == Kind.OPENING ? move.leastKbps() : move.from.kbps();
     }

@@ -29,7 +29,7 @@ final class CommitFeed {
     private SiteTiers tiers = SiteTiers.getDefaultInstance();
     private @Nullable Catalog whole;
     private @Nullable Catalog own;
-    private long budgetKbps;
+    private ByLink budgets;
     private long decidedAfterUs = Long.MIN_VALUE / 2;
     private long undatedAfterUs;
     private long acceptedUs;
@@ -42,6 +42,7 @@ final class CommitFeed {
     CommitFeed(ReplayedSite site, List<PromiseRule> rules) {
         this.site = site;
         this.rules = rules;
+this.budgets = site.table().budgets();
     }
 
     /** Call before the table changes. */
@@ -75,7 +76,9 @@ final class CommitFeed {
         openingVersion = opening;
     }
 
-    boolean isHidden() {
+    ByLink budgetsAfter(Decision decision) { return site.branches().budgets(decision.getBudgetKbps(), decision.getLinkBudgetKbpsMap()); }
+
+boolean isHidden() {
         return hidden;
     }
 
@@ -98,13 +101,13 @@ final class CommitFeed {
         version = delivery.getVersion();
         configVersion = delivery.getConfigVersion();
         tiers = delivery.getTiers();
-        budgetKbps = delivery.getBudgetKbps();
+        budgets = site.table().budgets();
         commit(Kind.JUMP, placements);
     }
 
     void onRecord(Kind kind, Decision decision, Function<ReplayedViewer, Place> held) {
         SiteRecord record = decision.getRecord();
-        budgetKbps = decision.getBudgetKbps();
+        budgets = budgetsAfter(decision);
         version = record.getVersion();
 
         configVersion = record.getConfigVersion() == 0 ? configVersion : record.getConfigVersion();
@@ -147,7 +150,7 @@ final class CommitFeed {
     void readSnapshot(Decision decision, BiConsumer<ReplayedViewer, Place> onPlace) {
         SiteSnapshot snapshot = decision.getSnapshot();
         hidden = false;
-        budgetKbps = decision.getBudgetKbps();
+        budgets = budgetsAfter(decision);
         version = snapshot.getVersion();
         configVersion = snapshot.getConfigVersion();
         tiers = snapshot.getBudget().getTiers();
@@ -226,9 +229,7 @@ final class CommitFeed {
     private void commit(Kind kind, List<Placement> placements, List<Refused> refusals, List<Refused> forGroups) {
         Commit commit = new Commit(
                 kind,
-                version,
-                budgetKbps,
-                catalog(),
+                version, budgets, catalog(),
                 decidedAfterUs,
                 acceptedUs,
                 version < openingVersion,

@@ -10,7 +10,7 @@ import tv.tiercast.checker.history.DeclarationSent;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.protocol.ledger.Declaration;
 
-/** What operators declared for one site and were answered, and so the most that its budget can be. */
+/** What operators declared for one link and were answered, and so the most that its budget can be. */
 public final class Declarations {
     private static final long UNBOUNDED = Long.MAX_VALUE;
 
@@ -33,7 +33,8 @@ public final class Declarations {
     private long leastBaseKbps = UNBOUNDED;
     private long uplinkKbps;
 
-    void allow(long baseKbps, long uplinkKbps) {
+    void allow(long uplinkKbps, double tvShare) {
+long baseKbps = (long) Math.ceil(uplinkKbps * tvShare);
         this.baseKbps = Math.max(this.baseKbps, baseKbps);
         leastBaseKbps = Math.min(leastBaseKbps, baseKbps - 1); // it was rounded up
         this.uplinkKbps = Math.max(this.uplinkKbps, uplinkKbps);

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** What one device can play of one channel, by rising rate, and how each tier scores. */
 public final class PlayableTiers {
-    static final PlayableTiers NOTHING = new PlayableTiers(new int[0], new double[0], 1);
+    public static final PlayableTiers NOTHING = new PlayableTiers(new int[0], new double[0], 1);
 
     /** Two programs may disagree about the last digits of a score. */
     public static final double SCORE_TOLERANCE = 1e-6;

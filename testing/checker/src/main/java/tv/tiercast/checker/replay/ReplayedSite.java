@@ -1,5 +1,6 @@
 package tv.tiercast.checker.replay;
 
+import java.util.function.ToLongFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -51,18 +52,17 @@ public final class ReplayedSite {
     private final Outages outages;
     private final Findings findings;
     private final ReplayedTable table;
+private final Branches branches;
+private final List<ReplayedLink> links = new ArrayList<>(1);
     private final List<Gap> gaps = new ArrayList<>();
     private long gapSinceUs = Long.MIN_VALUE / 2;
     private boolean inGap = true;
     private boolean doubted = true;
     private boolean mayBeRefilled;
     private long seenUntilUs = Long.MIN_VALUE / 2;
-    private long readingKbps = Long.MAX_VALUE;
-    private long readingSinceUs;
-    private long readingDueUs;
+    
     private final NavigableSet<Long> fallbacksUs = new TreeSet<>();
-    private final List<Cap> pastReadings = new ArrayList<>(0);
-    private final List<Cap> inferred = new ArrayList<>(0);
+    
     private final List<OwnCatalog> ownCatalogs = new ArrayList<>(1);
 
     ReplayedSite(int id, RunFacts run, UnreadSpans unread, Findings findings) {
@@ -70,7 +70,9 @@ public final class ReplayedSite {
         this.run = run;
         this.outages = run.outages(id);
         this.findings = findings;
-        this.table = new ReplayedTable(unread);
+        this.branches = run.branches(id);
+ this.table = new ReplayedTable(unread, branches);
+ branches.names().forEach(name -> links.add(new ReplayedLink(links.size(), name, run.declarations(id, name), table)));
     }
 
     public int id() {
@@ -131,9 +133,14 @@ public final class ReplayedSite {
         return run.log(id);
     }
 
-    public Declarations declarations() {
-        return run.declarations(id);
-    }
+    /** The uplink, and then those below it. */
+ public List<ReplayedLink> links() { return links; }
+
+ public ReplayedLink uplink() { return links.get(Branches.UPLINK); }
+
+ public ByLink byLink(ToLongFunction<ReplayedLink> kbps) { return ByLink.of(links.size(), link -> kbps.applyAsLong(links.get(link))); }
+
+ Branches branches() { return branches; }
 
     /** Between the site and the controllers. */
     public long roundTripUs() {
@@ -147,37 +154,6 @@ public final class ReplayedSite {
     /** The ledger that a controller gave at the end. */
     public @Nullable RunEvent ledger() {
         return run.ledger(id);
-    }
-
-    /** The link monitor's reading; {@link Long#MAX_VALUE} without one. */
-    public long readingKbps() {
-        return readingKbps;
-    }
-
-    public long readingSinceUs() {
-        return readingSinceUs;
-    }
-
-    /** All that has limited its budget, or will by a declaration. */
-    public List<Cap> caps() {
-        return Stream.of(
-                        declarations().caps(),
-                        pastReadings.stream(),
-                        inferred.stream(),
-                        Stream.of(new Cap(readingKbps, readingDueUs, History.NEVER_US)))
-                .flatMap(caps -> caps)
-                .toList();
-    }
-
-    /** Whether anything held its budget to this figure, or a lower one, at some time between these. */
-    public boolean wasCappedAt(long kbps, long fromUs, long untilUs) {
-        return caps().stream()
-                .anyMatch(cap -> cap.kbps() <= kbps && cap.fromUs() <= untilUs && cap.untilUs() >= fromUs);
-    }
-
-    /** Whether the forwarder has given this very figure as what it infers from loss. */
-    public boolean wasInferred(long kbps) {
-        return inferred.stream().anyMatch(cap -> cap.kbps() == kbps);
     }
 
     /** Whether a new fallback or an early cut was seen between these times. */
@@ -282,22 +258,9 @@ public final class ReplayedSite {
                         promise, id, viewer == null ? 0 : viewer.id(), run.seconds(atUs), what, events(viewer, atUs)));
     }
 
-    /** The monitor sends a reading once it is due, which may be well before a busy lab writes it down. */
-    void setReading(long kbps, long dueUs, long atUs) {
-        if (kbps != readingKbps && readingKbps != Long.MAX_VALUE) {
-            pastReadings.add(new Cap(readingKbps, readingDueUs, atUs));
-        }
-        readingDueUs = kbps == readingKbps ? readingDueUs : dueUs;
-        readingSinceUs = kbps == readingKbps ? readingSinceUs : atUs;
-        readingKbps = kbps;
-    }
-
     /** While the forwarder was not watched, it may have changed at any time. */
     void setInferred(LinkCapacity reading, long atUs) {
-        inferred.replaceAll(cap -> new Cap(cap.kbps(), cap.fromUs(), Math.min(cap.untilUs(), atUs)));
-        if (reading.hasKbps()) {
-            inferred.add(new Cap(reading.getKbps(), Math.min(gapSinceUs(), atUs - SLACK_US), History.NEVER_US));
-        }
+        uplink().setInferred(reading, Math.min(gapSinceUs(), atUs - SLACK_US), atUs);
     }
 
     void noteFallback(long atUs) {

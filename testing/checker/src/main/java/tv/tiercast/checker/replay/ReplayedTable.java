@@ -1,5 +1,8 @@
 package tv.tiercast.checker.replay;
 
+import static tv.tiercast.checker.replay.Branches.UPLINK;
+import java.util.stream.Stream;
+import java.util.Map;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -16,20 +19,28 @@ import tv.tiercast.protocol.ledger.TierCharge;
 public final class ReplayedTable {
     private final Long2ObjectOpenHashMap<ReplayedViewer> byId = new Long2ObjectOpenHashMap<>();
     private final List<ReplayedViewer> viewers = new ArrayList<>();
-    private final Load assigned = new Load();
-    private final Load withHandoffs = new Load();
+    private final Branches branches;
+
+// By link.
+private final Load[] assigned;
+private final Load[] withHandoffs;
+
+
     private long version;
     private long fallbackNumber;
 
     /** The version beneath the early cuts with which the table ends, if it does. */
     private long uncutVersion;
 
-    private long budgetKbps;
+    private ByLink budgets;
     private SiteTiers tiers = SiteTiers.getDefaultInstance();
     private final UnreadSpans unread;
 
-    ReplayedTable(UnreadSpans unread) {
-        this.unread = unread;
+    ReplayedTable(UnreadSpans unread, Branches branches) { this.unread = unread;
+this.branches = branches;
+this.budgets = branches.budgets(0, Map.of());
+this.assigned = Stream.generate(Load::new).limit(budgets.links()).toArray(Load[]::new);
+this.withHandoffs = Stream.generate(Load::new).limit(budgets.links()).toArray(Load[]::new);
     }
 
     /** Everyone ever seen at the site, members or not. */
@@ -68,19 +79,21 @@ public final class ReplayedTable {
     }
 
     public long budgetKbps() {
-        return budgetKbps;
-    }
+        return budgets.kbps(UPLINK); }
+
+public ByLink budgets() { return budgets; }
+
+SiteTiers tiers() { return tiers; }
 
     /** What the table charges for the groups that viewers are assigned to or that are reserved, each once. */
     public long assignedKbps() {
-        return assignedKbps(tiers);
+        return assignedKbps(UPLINK, tiers);
     }
 
-    public long assignedKbps(SiteTiers charged) {
-        long kbps = assigned.kbps + reservedBesideKbps(assigned);
-        for (TierCharge charge : charged.getChargesList()) {
-            kbps += assigned.has(charge.getChannel(), charge.getKbps())
-                            || tiers.getReservedList().stream()
+    public long assignedKbps(int link, SiteTiers charged) {
+ long kbps = assigned[link].kbps + reservedBesideKbps(link, assigned[link]);
+ for (TierCharge charge : charged.getChargesList()) {
+ kbps += assigned[link].has(charge.getChannel(), charge.getKbps()) || reservedOn(link).stream()
                                     .anyMatch(tier -> tier.getChannel() == charge.getChannel()
                                             && tier.getKbps() == charge.getKbps())
                     ? charge.getChargedKbps() - charge.getKbps()
@@ -91,17 +104,16 @@ public final class ReplayedTable {
 
     /** The declared rates of those groups, and of any that only handoffs keep open. */
     public long loadKbps() {
-        return withHandoffs.kbps;
-    }
+        return loadKbps(UPLINK); }
+
+public long loadKbps(int link) { return withHandoffs[link].kbps; }
 
     /** The rates of the reserved groups that nobody receives. */
-    public long idleKbps() {
-        return reservedBesideKbps(withHandoffs);
-    }
+    public long idleKbps(int link) { return reservedBesideKbps(link, withHandoffs[link]); }
 
-    private long reservedBesideKbps(Load load) {
-        long kbps = 0;
-        for (ReservedTier tier : tiers.getReservedList()) {
+private List<ReservedTier> reservedOn(int link) { return link == UPLINK ? tiers.getReservedList() : List.of(); }
+
+private long reservedBesideKbps(int link, Load load) { long kbps = 0; for (ReservedTier tier : reservedOn(link)) {
             kbps += load.has(tier.getChannel(), tier.getKbps()) ? 0 : tier.getKbps();
         }
         return kbps;
@@ -109,7 +121,7 @@ public final class ReplayedTable {
 
     /** Those groups, each as its channel << 32 | its rate. */
     public LongSet groups() {
-        return LongOpenHashSet.toSet(withHandoffs.membersByGroup.long2IntEntrySet().stream()
+        return LongOpenHashSet.toSet(withHandoffs[UPLINK].membersByGroup.long2IntEntrySet().stream()
                 .filter(group -> group.getIntValue() > 0)
                 .mapToLong(Long2IntMap.Entry::getLongKey));
     }
@@ -124,7 +136,7 @@ public final class ReplayedTable {
         uncutVersion = delivery.getVersion() == version || step.cutEarly() ? uncutVersion : delivery.getVersion();
         version = delivery.getVersion();
         fallbackNumber = delivery.getFallbackNumber();
-        budgetKbps = delivery.getBudgetKbps();
+        budgets = branches.budgets(delivery.getBudgetKbps(), delivery.getLinkBudgetKbpsMap());
         tiers = delivery.getTiers();
     }
 
@@ -165,9 +177,10 @@ public final class ReplayedTable {
 
     private void count(ReplayedViewer viewer, int members) {
         Place place = viewer.place();
-        assigned.add(place.channel(), place.kbps(), members);
-        withHandoffs.add(place.channel(), place.kbps(), members);
-        withHandoffs.add(place.channel(), viewer.handoffKbps(), members);
+        for (int link : viewer.way()) {
+assigned[link].add(place.channel(), place.kbps(), members);
+withHandoffs[link].add(place.channel(), place.kbps(), members);
+withHandoffs[link].add(place.channel(), viewer.handoffKbps(), members); }
     }
 
     private static final class Load {

@@ -1,5 +1,6 @@
 package tv.tiercast.checker.replay;
 
+import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,8 @@ public final class RunFacts {
 
     private final History history;
     private final Catalog catalog;
-    private final Map<Integer, Declarations> declarations = new TreeMap<>();
+    private final Map<Integer, Branches> branches = new TreeMap<>();
+private final Map<Integer, Map<String, Declarations>> declarations = new HashMap<>();
     private final Map<Integer, Outages> outages = new HashMap<>();
     private final Map<Integer, StoredLog> logs = new HashMap<>();
     private final Map<Integer, RunEvent> ledgers = new HashMap<>();
@@ -37,7 +39,9 @@ public final class RunFacts {
         this.catalog = new Catalog(history.header().getNetwork());
         byVersion.put(1L, catalog);
         for (SiteConfig site : history.header().getNetwork().getSitesList()) {
-            declarations.put(site.getId(), new Declarations());
+            Branches tree = new Branches(site.getLinksList());
+ branches.put(site.getId(), tree);
+ declarations.put(site.getId(), tree.names().stream().collect(Collectors.toMap(link -> link, link -> new Declarations())));
             // A site's own record goes to the controllers before it comes back.
             outages.put(site.getId(), new Outages(roundTripUs() / 2));
             logs.put(site.getId(), new StoredLog());
@@ -48,11 +52,10 @@ public final class RunFacts {
         for (RunEvent event : history.runEvents()) {
             switch (event.getBodyCase()) {
                 case DECLARATION_SENT ->
-                    declarations(event.getDeclarationSent().getSite())
+                    declarations(event.getDeclarationSent().getSite(), event.getDeclarationSent().getLink())
                             .onSent(event.getDeclarationSent(), event.getAtUs());
                 case DECLARATION_ANSWERED ->
-                    declarations(event.getDeclarationAnswered().getSite())
-                            .onAnswered(event.getDeclarationAnswered(), event.getAtUs());
+                    declarations.getOrDefault(event.getDeclarationAnswered().getSite(), Map.of()).values().forEach(link -> link.onAnswered(event.getDeclarationAnswered(), event.getAtUs()));
                 case LEDGER -> ledgers.put(event.getLedger().getSite(), event);
                 case STORED -> log(event.getStored().getSite()).add(event.getStored(), event.getAtUs());
                 case LEDGER_SAMPLE -> log(event.getLedgerSample().getSite()).add(event.getLedgerSample());
@@ -70,7 +73,7 @@ public final class RunFacts {
     }
 
     public Set<Integer> sites() {
-        return declarations.keySet();
+        return branches.keySet();
     }
 
     public int faults() {
@@ -101,9 +104,13 @@ public final class RunFacts {
         return named == null && laterCatalogs.floorKey(atUs) == null ? catalog : named;
     }
 
-    Declarations declarations(int site) {
-        return declarations.getOrDefault(site, new Declarations());
-    }
+    Branches branches(int site) {
+ return branches.getOrDefault(site, new Branches(List.of()));
+ }
+
+ Declarations declarations(int site, String link) {
+ return declarations.getOrDefault(site, Map.of()).getOrDefault(link, new Declarations());
+ }
 
     public Outages outages(int site) {
         return outages.getOrDefault(site, new Outages(0));
@@ -139,8 +146,8 @@ public final class RunFacts {
 
     private void allowBases(NetworkConfig network) {
         for (SiteConfig site : network.getSitesList()) {
-            declarations(site.getId())
-                    .allow((long) Math.ceil(site.getUplinkKbps() * site.getTvShare()), site.getUplinkKbps());
+            declarations(site.getId(), "").allow(site.getUplinkKbps(), site.getTvShare());
+ site.getLinksList().forEach(link -> declarations(site.getId(), link.getName()).allow(link.getKbps(), link.getTvShare()));
         }
     }
 

@@ -1,5 +1,7 @@
 package tv.tiercast.checker.rules;
 
+import tv.tiercast.checker.replay.Branches;
+import tv.tiercast.checker.replay.ReplayedLink;
 import static tv.tiercast.checker.replay.Promise.BUDGET;
 import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
@@ -14,20 +16,21 @@ import tv.tiercast.checker.replay.ReplayedTable;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.Delivery;
 
-/** A site's committed tier rates never exceed its current declared budget. */
+/** The tier rates that are committed on a link never exceed its current declared budget. */
 final class BudgetRule implements PromiseRule {
     private static final long KBPS_MICROS_PER_BYTE = 8_000;
 
     private final ReplayedSite site;
+private final ReplayedLink link;
     private final CarriedLimit carried;
     private final ReplayedTable table;
     private @Nullable Counters lastCounters;
     private long mostSinceCountersKbps;
     private long reportedVersion = -1;
 
-    BudgetRule(ReplayedSite site) {
-        this.site = site;
-        this.carried = new CarriedLimit(site);
+    BudgetRule(ReplayedSite site, ReplayedLink link) { this.site = site;
+this.link = link;
+        this.carried = new CarriedLimit(site, link);
         this.table = site.table();
     }
 
@@ -37,11 +40,11 @@ final class BudgetRule implements PromiseRule {
         long calmFromUs = atUs - SETTLE_US;
         if (site.outages().calm(calmFromUs, atUs) && site.watched(calmFromUs, atUs)) {
             site.judge(Check.SETTLED_BUDGET);
-            if (site.readingSinceUs() < calmFromUs) {
-                requireAtMost(site.readingKbps(), atUs, "its link monitor has long reported");
+            if (link.readingSinceUs() < calmFromUs) {
+                requireAtMost(link.readingKbps(), atUs, "its link monitor has long reported");
             }
             requireAtMost(
-                    site.declarations().mostCommittedKbps(calmFromUs, atUs + SLACK_US),
+                    link.declarations().mostCommittedKbps(calmFromUs, atUs + SLACK_US),
                     atUs,
                     "it is connected, and the controllers have long since committed");
         }
@@ -49,19 +52,22 @@ final class BudgetRule implements PromiseRule {
 
     @Override
     public void onStep(DeliveryStep step) {
-        site.judge(Check.LOAD);
+        site.judge(isUplink() ? Check.LOAD : Check.LOAD_OF_A_BRANCH);
         mostSinceCountersKbps = Math.max(mostSinceCountersKbps, carried.kbpsAt(step.atUs()));
-        if (table.assignedKbps() > table.budgetKbps()) {
+        if (link.assignedKbps() > link.budgetKbps()) {
             report(
                     step.atUs(),
-                    "its groups cost " + table.assignedKbps() + " kbit/s, over a budget of " + table.budgetKbps());
+                    "its groups cost " + link.assignedKbps() + " kbit/s, over a budget of " + link.budgetKbps());
         }
         checkDeclarations(step.atUs());
     }
 
     @Override
     public void onCounters(Counters counters, long atUs) {
-        site.judge(Check.COUNTERS);
+        if (!isUplink()) {
+return; // a forwarder counts no other link
+}
+site.judge(Check.COUNTERS);
         if (counters.getLoadKbps() != table.loadKbps()) {
             report(
                     atUs,
@@ -97,34 +103,37 @@ final class BudgetRule implements PromiseRule {
             return;
         }
         site.judge(Check.SAVED_BUDGET);
-        long mostKbps = site.declarations().mostInForceKbps(atUs - SLACK_US, atUs + SLACK_US);
-        if (found.getBudgetKbps() > mostKbps) {
+        long mostKbps = link.declarations().mostInForceKbps(atUs - SLACK_US, atUs + SLACK_US);
+        long foundKbps = link.budgetKbpsIn(found);
+if (foundKbps > mostKbps) {
             report(
                     atUs,
-                    "its forwarder came back under a budget of " + found.getBudgetKbps()
+                    "its forwarder came back under a budget of " + foundKbps
                             + " kbit/s, though the declarations answered in_force allow " + mostKbps);
         }
     }
 
-    private void checkDeclarations(long atUs) {
+    private boolean isUplink() { return link.number() == Branches.UPLINK; }
+
+private void checkDeclarations(long atUs) {
         requireAtMost(
-                site.declarations().mostInForceKbps(atUs - SLACK_US, atUs + SLACK_US),
+                link.declarations().mostInForceKbps(atUs - SLACK_US, atUs + SLACK_US),
                 atUs,
                 "its base and the declarations answered in_force allow");
     }
 
     private void requireAtMost(long kbps, long atUs, String because) {
-        if (table.budgetKbps() > kbps) {
+        if (link.budgetKbps() > kbps) {
             report(
                     atUs,
-                    "it delivers under a budget of " + table.budgetKbps() + " kbit/s, though " + because + " " + kbps);
+                    "it delivers under a budget of " + link.budgetKbps() + " kbit/s, though " + because + " " + kbps);
         }
     }
 
     private void report(long atUs, String what) {
         if (reportedVersion != table.version()) {
             reportedVersion = table.version();
-            site.report(BUDGET, null, atUs, "at version " + table.version() + " " + what);
+            site.report(BUDGET, null, atUs, "at version " + table.version() + " " + link.heading() + what);
         }
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.checker.rules;
 
+import tv.tiercast.checker.replay.ReplayedLink;
 import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
@@ -18,17 +19,18 @@ final class CarriedLimit {
     private static final long NEWS_US = 500_000;
 
     private final ReplayedSite site;
+private final ReplayedLink link;
     private long budgetKbps;
     private long standingKbps;
     private long standsUntilUs = Long.MIN_VALUE;
 
-    CarriedLimit(ReplayedSite site) {
-        this.site = site;
+    CarriedLimit(ReplayedSite site, ReplayedLink link) { this.site = site;
+this.link = link;
     }
 
     /** Ask at every step. */
     long kbpsAt(long atUs) {
-        long nextKbps = site.table().budgetKbps();
+        long nextKbps = link.budgetKbps();
         if (nextKbps < budgetKbps) {
             standingKbps = Math.max(budgetKbps, atUs <= standsUntilUs ? standingKbps : 0);
             standsUntilUs = isAhead(nextKbps, atUs) ? atUs + WAIT_US : Long.MIN_VALUE;
@@ -38,7 +40,7 @@ final class CarriedLimit {
     }
 
     private boolean isAhead(long kbps, long atUs) {
-        return site.declarations().planned().anyMatch(cut -> cut.kbps() == kbps && !hasStarted(cut, atUs));
+        return link.declarations().planned().anyMatch(cut -> cut.kbps() == kbps && !hasStarted(cut, atUs));
     }
 
     /** A start that a fault keeps from the site is pending, as any budget would be. */
@@ -49,12 +51,12 @@ final class CarriedLimit {
 
     /** The wait excuses nothing that binds meanwhile, though the table's budget may not show it. */
     private long bindingKbps(long atUs) {
-        boolean read = site.readingSinceUs() <= atUs - NEWS_US && site.outages().calm(atUs - SETTLE_US, atUs);
-        long declaredKbps = site.declarations().mostInForceKbps(atUs - SLACK_US, atUs + SLACK_US);
-        return site.declarations()
+        boolean read = link.readingSinceUs() <= atUs - NEWS_US && site.outages().calm(atUs - SETTLE_US, atUs);
+        long declaredKbps = link.declarations().mostInForceKbps(atUs - SLACK_US, atUs + SLACK_US);
+        return link.declarations()
                 .planned()
                 .filter(cut -> hasStarted(cut, atUs) && atUs + SLACK_US < cut.endUs())
                 .mapToLong(PlannedCut::kbps)
-                .reduce(read ? Math.min(declaredKbps, site.readingKbps()) : declaredKbps, Math::min);
+                .reduce(read ? Math.min(declaredKbps, link.readingKbps()) : declaredKbps, Math::min);
     }
 }

@@ -1,5 +1,7 @@
 package tv.tiercast.checker.rules;
 
+import tv.tiercast.checker.replay.ByLink;
+import tv.tiercast.checker.replay.ReplayedLink;
 import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
@@ -22,12 +24,14 @@ final class DeclaredRule implements PromiseRule {
     private static final long READING_US = 1_000_000;
 
     private final ReplayedSite site;
+private final ReplayedLink link;
     private long decidedAfterUs = Long.MIN_VALUE / 2;
     private long reportedKbps = -1;
-    private long assignedKbps;
+    private ByLink assigned;
 
-    DeclaredRule(ReplayedSite site) {
-        this.site = site;
+    DeclaredRule(ReplayedSite site, ReplayedLink link) { this.site = site;
+this.link = link;
+this.assigned = site.byLink(ReplayedLink::assignedKbps);
     }
 
     @Override
@@ -38,56 +42,56 @@ final class DeclaredRule implements PromiseRule {
     @Override
     public void onStep(DeliveryStep step) {
         ReplayedTable table = site.table();
-        if (!step.afterGap() && table.assignedKbps() > assignedKbps) {
+        boolean rose = link.assignedKbps() > assigned.kbps(link.number());
+if (!step.afterGap() && rose) {
             checkReading(step);
         }
         boolean cuts = step.cutEarly()
-                || (step.delivery().getBudgetKbps() < assignedKbps
-                        && step.moves().stream().allMatch(move -> move.staysOnChannel() && !move.isUp()));
-        assignedKbps = table.assignedKbps();
+                || (table.budgets().isAnywhereBelow(assigned) && !rose && step.moves().stream().allMatch(move -> move.staysOnChannel() && !move.isUp()));
+        assigned = site.byLink(ReplayedLink::assignedKbps);
         if (step.afterGap() || cuts || table.version() == step.versionBefore()) {
             return;
         }
         long answeredByUs = decidedAfterUs - SLACK_US;
         long sentByUs = step.acceptedUs() + SLACK_US;
-        long declaredKbps = site.declarations().mostCommittedKbps(answeredByUs, sentByUs);
-        if (declaredKbps >= site.declarations().mostInForceKbps(answeredByUs, sentByUs)
+        long declaredKbps = link.declarations().mostCommittedKbps(answeredByUs, sentByUs);
+        if (declaredKbps >= link.declarations().mostInForceKbps(answeredByUs, sentByUs)
                 || site.outages().any(decidedAfterUs - SETTLE_US, step.acceptedUs(), FaultSpan::losesHistory)) {
             return;
         }
         site.judge(Check.PENDING_DECLARATION);
-        if (table.assignedKbps() > declaredKbps) {
+        if (link.assignedKbps() > declaredKbps) {
             site.report(
                     Promise.BUDGET,
                     null,
                     step.atUs(),
-                    "version " + table.version() + " costs " + table.assignedKbps()
+                    link.heading() + "version " + table.version() + " costs " + link.assignedKbps()
                             + " kbit/s, though it was planned after the controllers had committed " + declaredKbps);
         }
     }
 
     /** The controllers' faults do not keep a reading from the owner, which voids what no longer fits. */
     private void checkReading(DeliveryStep step) {
-        if (site.readingKbps() == Long.MAX_VALUE
-                || site.readingSinceUs() > step.acceptedUs() - READING_US
+        if (link.readingKbps() == Long.MAX_VALUE
+                || link.readingSinceUs() > step.acceptedUs() - READING_US
                 || !site.outages().locallyCalm(step.acceptedUs() - SETTLE_US, step.acceptedUs())) {
             return;
         }
         site.judge(Check.RISE_UNDER_A_READING);
-        if (site.table().assignedKbps() > site.readingKbps()) {
+        if (link.assignedKbps() > link.readingKbps()) {
             site.report(
                     Promise.BUDGET,
                     null,
                     step.atUs(),
-                    "its load rose to " + site.table().assignedKbps() + " kbit/s, on a link that had read "
-                            + site.readingKbps() + " for a second");
+                    link.heading() + "its load rose to " + link.assignedKbps() + " kbit/s, on a link that had read "
+                            + link.readingKbps() + " for a second");
         }
     }
 
     @Override
     public void onCounters(Counters counters, long atUs) {
         long fromUs = atUs - SETTLE_US;
-        long budgetKbps = site.table().budgetKbps();
+        long budgetKbps = link.budgetKbps();
         if (site.table().version() == 0
                 || budgetKbps == reportedKbps
                 || !site.outages().calm(fromUs, atUs)
@@ -95,13 +99,13 @@ final class DeclaredRule implements PromiseRule {
             return;
         }
         site.judge(Check.RETURNED_BUDGET);
-        if (!site.wasCappedAt(budgetKbps, fromUs, atUs + SLACK_US)) {
+        if (!link.wasCappedAt(budgetKbps, fromUs, atUs + SLACK_US)) {
             reportedKbps = budgetKbps;
             site.report(
                     Promise.BUDGET,
                     null,
                     atUs,
-                    "it still keeps to " + budgetKbps
+                    link.heading() + "it still keeps to " + budgetKbps
                             + " kbit/s, which no link reading or declaration has called for in 5 s");
         }
     }

@@ -1,5 +1,8 @@
 package tv.tiercast.checker.rules;
 
+import java.util.List;
+import tv.tiercast.checker.replay.ByLink;
+import tv.tiercast.checker.replay.ReplayedLink;
 import static tv.tiercast.checker.replay.Promise.CUT_OFF;
 import static tv.tiercast.checker.replay.Promise.DURABLE;
 import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
@@ -25,12 +28,13 @@ final class FallbackRule implements PromiseRule {
     private final ReplayedSite site;
     private final ReplayedTable table;
     private long seenUs = Long.MIN_VALUE / 2;
-    private long assignedKbps;
+    private ByLink assigned;
     private long standsSinceUs = History.NEVER_US;
 
     FallbackRule(ReplayedSite site) {
         this.site = site;
         this.table = site.table();
+this.assigned = site.byLink(ReplayedLink::assignedKbps);
     }
 
     @Override
@@ -66,7 +70,7 @@ final class FallbackRule implements PromiseRule {
         if ((early || table.fallbackNumber() != 0) && (!step.afterGap() || step.versionBefore() == table.version())) {
             step.moves().stream().filter(move -> !move.isOnlyHandoff()).forEach(move -> checkMove(move, step));
         }
-        assignedKbps = table.assignedKbps();
+        assigned = site.byLink(ReplayedLink::assignedKbps);
         seenUs = step.atUs();
     }
 
@@ -89,14 +93,12 @@ final class FallbackRule implements PromiseRule {
 
     private void checkCause(long madeAfterUs, DeliveryStep step) {
         long sinceUs = site.outages().decidedAfterUs(madeAfterUs, step.acceptedUs());
-        if (!site.wasCappedAt(table.budgetKbps(), sinceUs, step.acceptedUs() + SLACK_US)) {
-            site.report(
-                    DURABLE,
-                    null,
-                    step.atUs(),
-                    "it fell back to " + table.budgetKbps()
-                            + " kbit/s, which no link reading or declaration called for");
-        } else if (!step.afterGap() && assignedKbps <= table.budgetKbps()) {
+        List<ReplayedLink> cut = site.links().stream().filter(link -> link.budgetKbps() < assigned.kbps(link.number())).toList();
+for (ReplayedLink link : cut.isEmpty() ? List.of(site.uplink()) : cut) {
+if (!link.wasCappedAt(link.budgetKbps(), sinceUs, step.acceptedUs() + SLACK_US)) {
+site.report(DURABLE, null, step.atUs(), link.heading() + "it fell back to " + link.budgetKbps() + " kbit/s, which no link reading or declaration called for");
+return; } }
+if (!step.afterGap() && cut.isEmpty()) {
             site.report(
                     DURABLE,
                     null,

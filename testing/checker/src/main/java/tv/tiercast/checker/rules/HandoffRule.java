@@ -1,5 +1,7 @@
 package tv.tiercast.checker.rules;
 
+import java.util.List;
+import tv.tiercast.checker.replay.ReplayedLink;
 import static tv.tiercast.checker.replay.Promise.HANDOFF;
 
 import java.util.Iterator;
@@ -21,12 +23,12 @@ final class HandoffRule implements PromiseRule {
     private static final long LONGEST_US = 2_000_000;
 
     private final ReplayedSite site;
-    private final CarriedLimit carried;
+    private final List<CarriedLimit> carried;
     private final Map<ReplayedViewer, Long> sinceUs = new LinkedHashMap<>();
 
     HandoffRule(ReplayedSite site) {
         this.site = site;
-        this.carried = new CarriedLimit(site);
+        this.carried = site.links().stream().map(link -> new CarriedLimit(site, link)).toList();
     }
 
     @Override
@@ -59,24 +61,22 @@ final class HandoffRule implements PromiseRule {
             if (move.handoffs() == 0) {
                 sinceUs.remove(move.viewer());
             } else if (sinceUs.putIfAbsent(move.viewer(), step.atUs()) == null) {
-                site.judge(Check.HANDOFF);
+                site.judge(move.viewer().way().size() == 1 ? Check.HANDOFF : Check.HANDOFF_ON_A_BRANCH);
             }
             if (move.handoffs() > 1) {
                 site.report(HANDOFF, move.viewer(), step.atUs(), "it holds " + (move.handoffs() + 1) + " groups");
             }
         }
         reportOverdue(step.atUs(), fromUs -> step.atUs() - fromUs);
-        ReplayedTable table = site.table();
-        if (table.loadKbps() + table.idleKbps() > carried.kbpsAt(step.atUs())
-                && table.assignedKbps() <= table.budgetKbps()) {
-            site.report(
-                    HANDOFF,
-                    sinceUs.keySet().stream().findFirst().orElse(null),
-                    step.atUs(),
-                    "handoffs raise the load to " + table.loadKbps() + " kbit/s, over a budget of "
-                            + table.budgetKbps());
-        }
-    }
+        site.links().forEach(link -> checkLoad(link, step.atUs()));
+}
+
+private void checkLoad(ReplayedLink link, long atUs) {
+int number = link.number();
+long loadKbps = site.table().loadKbps(number);
+if (loadKbps + site.table().idleKbps(number) > carried.get(number).kbpsAt(atUs) && link.assignedKbps() <= link.budgetKbps()) {
+site.report(HANDOFF, sinceUs.keySet().stream().filter(viewer -> viewer.isBehind(number)).findFirst().orElse(null), atUs,
+link.heading() + "handoffs raise the load to " + loadKbps + " kbit/s, over a budget of " + link.budgetKbps()); } }
 
     @Override
     public void onGap(long atUs) {

@@ -1,5 +1,6 @@
 package tv.tiercast.checker.rules;
 
+import tv.tiercast.checker.replay.ReplayedLink;
 import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
@@ -14,11 +15,12 @@ import tv.tiercast.checker.replay.ReplayedSite;
 /** A planned budget is fitted by its start wherever nothing is failing, and no fault has it bind before its time. */
 final class PlannedRule implements PromiseRule {
     private final ReplayedSite site;
+private final ReplayedLink link;
     private final List<PlannedCut> unreported;
 
-    PlannedRule(ReplayedSite site) {
-        this.site = site;
-        this.unreported = new ArrayList<>(site.declarations().planned().toList());
+    PlannedRule(ReplayedSite site, ReplayedLink link) { this.site = site;
+this.link = link;
+        this.unreported = new ArrayList<>(link.declarations().planned().toList());
     }
 
     @Override
@@ -34,9 +36,9 @@ final class PlannedRule implements PromiseRule {
     }
 
     private boolean reports(PlannedCut cut, long atUs) {
-        long budgetKbps = site.table().budgetKbps();
+        long budgetKbps = link.budgetKbps();
         long calmFromUs = atUs - SETTLE_US;
-        boolean early = budgetKbps == cut.kbps() && !site.wasCappedAt(budgetKbps, Long.MIN_VALUE, atUs + SLACK_US);
+        boolean early = budgetKbps == cut.kbps() && !link.wasCappedAt(budgetKbps, Long.MIN_VALUE, atUs + SLACK_US);
         boolean late = budgetKbps > cut.kbps()
                 && cut.startUs() <= atUs
                 && atUs + SLACK_US < cut.endUs()
@@ -48,7 +50,7 @@ final class PlannedRule implements PromiseRule {
                     Promise.BUDGET,
                     null,
                     atUs,
-                    "its budget is " + budgetKbps + " kbit/s, " + Math.abs(atUs - cut.startUs()) / 1_000
+                    link.heading() + "its budget is " + budgetKbps + " kbit/s, " + Math.abs(atUs - cut.startUs()) / 1_000
                             + (early ? " ms before" : " ms after") + " the start of a planned " + cut.kbps());
         }
         return early || late;

@@ -1,5 +1,6 @@
 package tv.tiercast.checker.rules;
 
+import java.util.stream.Stream;
 import java.util.List;
 import tv.tiercast.checker.priority.PriorityRule;
 import tv.tiercast.checker.replay.PromiseRule;
@@ -10,10 +11,8 @@ public final class Rules {
     private Rules() {}
 
     public static List<PromiseRule> of(ReplayedSite site) {
-        return List.of(
-                new DurableRule(site),
-                new BudgetRule(site),
-                new PlannedRule(site),
+        Stream<PromiseRule> ofLinks = site.links().stream().flatMap(link -> Stream.of(new BudgetRule(site, link), new PlannedRule(site, link), new DeclaredRule(site, link)));
+Stream<PromiseRule> ofSite = Stream.of(
                 new HandoffRule(site),
                 new NeverDroppedRule(site),
                 new EntitlementRule(site),
@@ -30,7 +29,7 @@ public final class Rules {
                 new VoidRule(site),
                 new StorageRule(site),
                 new SampleRule(site),
-                new OpeningRule(site),
-                new DeclaredRule(site));
+                new OpeningRule(site));
+return Stream.of(Stream.<PromiseRule>of(new DurableRule(site)), ofLinks, ofSite).flatMap(rules -> rules).toList();
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.checker.rules;
 
+import tv.tiercast.checker.replay.ReplayedLink;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -90,15 +91,10 @@ final class TierRule implements PromiseRule {
 
     private void checkRealLoad(SiteTiers streams, long atUs) {
         site.judge(Check.CHARGED_LOAD);
-        long kbps = site.table().assignedKbps(streams);
-        if (kbps > site.table().budgetKbps()) {
-            site.report(
-                    Promise.BUDGET,
-                    null,
-                    atUs,
-                    "its groups really bring " + kbps + " kbit/s, over a budget of "
-                            + site.table().budgetKbps());
-        }
+        for (ReplayedLink link : site.links()) {
+long kbps = site.table().assignedKbps(link.number(), streams);
+if (kbps > link.budgetKbps()) {
+site.report(Promise.BUDGET, null, atUs, link.heading() + "its groups really bring " + kbps + " kbit/s, over a budget of " + link.budgetKbps()); } }
     }
 
     /** No scenario disables a tier. */

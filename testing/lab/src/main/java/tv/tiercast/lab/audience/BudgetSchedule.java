@@ -1,5 +1,7 @@
 package tv.tiercast.lab.audience;
 
+import tv.tiercast.lab.population.Population;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,7 +12,7 @@ import tv.tiercast.lab.scenario.Action.Budget.By;
 import tv.tiercast.lab.scenario.Event;
 import tv.tiercast.lab.scenario.Scenario;
 
-/** What each source says of a site's uplink over a scenario. Of its events that are not undone, the latest holds, or of plans the lowest. */
+/** What each source says of a site's links over a scenario. Of its events that are not undone, the latest holds, or of plans the lowest. */
 public final class BudgetSchedule {
     private BudgetSchedule() {}
 
@@ -20,27 +22,27 @@ public final class BudgetSchedule {
      * @param atUs from the start of measuring
      * @param kbps empty once the source has no event left
      */
-    public record Step(long atUs, By by, OptionalLong kbps) {}
+    public record Step(long atUs, String link, By by, OptionalLong kbps) {}
 
-    /** The changes, by time. */
-    public static List<Step> of(Scenario scenario, int site, long needKbps) {
-        return of(scenario.events(), site, needKbps);
-    }
+    /** The uplink's changes, by time. */
+public static List<Step> of(List<Event> events, int site, long needKbps) { return of(events, site, "", needKbps); }
 
-    /** The same, from {@link Scenario#events}. */
-    public static List<Step> of(List<Event> events, int site, long needKbps) {
-        List<Step> steps = new ArrayList<>();
+/** Those of each link below the uplink that an event names. */
+public static List<Step> ofBranches(List<Event> events, int site, Population population) {
+return events.stream().flatMap(event -> event.action() instanceof Action.Budget budget && budget.sites().contains(site) && !budget.link().isEmpty() ? Stream.of(budget.link()) : Stream.empty())
+.distinct().flatMap(link -> of(events, site, link, population.needKbps(site, link)).stream()).toList(); }
+
+private static List<Step> of(List<Event> events, int site, String link, long needKbps) { List<Step> steps = new ArrayList<>();
         for (By by : By.values()) {
             List<Event> own = events.stream()
                     .filter(event -> event.action() instanceof Action.Budget budget
-                            && budget.by() == by
-                            && budget.sites().contains(site))
+                            && budget.by() == by && budget.link().equals(link) && budget.sites().contains(site))
                     .toList();
             OptionalLong present = OptionalLong.empty();
             for (long atUs : turningPointsUs(own)) {
                 OptionalLong next = kbpsAt(own, atUs, needKbps);
                 if (!next.equals(present)) {
-                    steps.add(new Step(atUs, by, next));
+                    steps.add(new Step(atUs, link, by, next));
                     present = next;
                 }
             }

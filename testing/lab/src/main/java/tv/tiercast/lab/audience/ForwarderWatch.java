@@ -55,7 +55,8 @@ final class ForwarderWatch implements LinkHandler {
     /** The readings that are still to come, by their time in the scenario. */
     private final NavigableMap<Long, List<ForwarderCall>> script = new TreeMap<>();
 
-    private final Map<Integer, ForwarderCall> readings = new HashMap<>();
+    /** By site and link. */
+private final Table<Integer, String, ForwarderCall> readings = TreeBasedTable.create();
     /** The last of each kind for each site, which a restarted forwarder is shown again. */
     private final Table<ForwarderCall.BodyCase, Integer, ForwarderCall> shown = TreeBasedTable.create();
 
@@ -75,13 +76,13 @@ final class ForwarderWatch implements LinkHandler {
 
     void add(SimSite site) {
         sites.put(site.number, site);
-        readings.put(site.number, reading(site.number, OptionalLong.empty()));
+        readings.put(site.number, "", reading(site.number, "", OptionalLong.empty()));
     }
 
     /** Call it before {@link #begin}. */
-    void plan(long atUs, int site, OptionalLong kbps) {
-        script.computeIfAbsent(atUs, any -> new ArrayList<>()).add(reading(site, kbps));
-    }
+    void plan(int site, BudgetSchedule.Step step) {
+readings.put(site, step.link(), reading(site, step.link(), OptionalLong.empty()));
+script.computeIfAbsent(step.atUs(), any -> new ArrayList<>()).add(reading(site, step.link(), step.kbps())); }
 
     void begin() {
         loop.execute(() -> {
@@ -132,7 +133,7 @@ final class ForwarderWatch implements LinkHandler {
         onSignOfLife();
         List<ForwarderCall> calls = new ArrayList<>(shown.values());
         for (SimSite site : sites.values()) {
-            calls.add(readings.get(site.number));
+            calls.addAll(readings.row(site.number).values());
             calls.add(ForwarderCall.newBuilder()
                     .setSite(site.number)
                     .setWatch(Watch.newBuilder().setDecisions(true).setReadsCohorts(true))
@@ -165,7 +166,7 @@ final class ForwarderWatch implements LinkHandler {
                 CutStage.MEASURED.reachedBy(call.getSite());
             }
             send(due);
-            due.forEach(call -> readings.put(call.getSite(), call));
+            due.forEach(call -> readings.put(call.getSite(), call.getSetCapacity().getLink(), call));
         }
         if (!script.isEmpty()) {
             // At least once a second, so that the timer follows the lab clock's drift.
@@ -190,8 +191,7 @@ final class ForwarderWatch implements LinkHandler {
         inbox.post(task, clock.nowUs(loop));
     }
 
-    private static ForwarderCall reading(int site, OptionalLong kbps) {
-        LinkCapacity.Builder capacity = LinkCapacity.newBuilder();
+    private static ForwarderCall reading(int site, String link, OptionalLong kbps) { LinkCapacity.Builder capacity = LinkCapacity.newBuilder().setLink(link);
         kbps.ifPresent(capacity::setKbps);
         return ForwarderCall.newBuilder().setSite(site).setSetCapacity(capacity).build();
     }

@@ -1,5 +1,7 @@
 package tv.tiercast.lab.audience;
 
+import tv.tiercast.lab.scenario.Action;
+import tv.tiercast.checker.history.BranchReading;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -119,13 +121,23 @@ final class SimSite {
     }
 
     void changeUplink(BudgetSchedule.Step step, long dueUs) {
-        uplink.apply(step, dueUs);
+        if (!step.link().isEmpty()) {
+changeBranch(step, dueUs);
+return; }
+uplink.apply(step, dueUs);
         followOverload();
         recordUplink(dueUs);
         showPath();
     }
 
-    DatagramKey keyFor(ByteString claims) {
+    /** A link below the uplink loses no packets in the lab. */
+private void changeBranch(BudgetSchedule.Step step, long dueUs) {
+if (step.by() == Action.Budget.By.LINK) {
+BranchReading.Builder reading = BranchReading.newBuilder().setLink(step.link()).setDueUs(dueUs);
+step.kbps().ifPresent(reading::setKbps);
+record(event().setBranch(reading)); } }
+
+DatagramKey keyFor(ByteString claims) {
         return DatagramKey.of(key.secretFor(claims));
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.audience;
 
+import com.google.common.collect.Iterables;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.util.Comparator;
@@ -38,10 +39,10 @@ final class UplinkScript {
                         && budget.sites().contains(site.number))) {
             long needKbps = population.needKbps(site.number);
             needKbpsBySite.put(site.number, needKbps);
-            for (BudgetSchedule.Step step : BudgetSchedule.of(events, site.number, needKbps)) {
+            for (BudgetSchedule.Step step : Iterables.concat(BudgetSchedule.of(events, site.number, needKbps), BudgetSchedule.ofBranches(events, site.number, population))) {
                 changes.add(new Change(site, step));
                 if (step.by() == Action.Budget.By.LINK) {
-                    site.watch.plan(step.atUs(), site.number, step.kbps());
+                    site.watch.plan(site.number, step);
                 }
             }
         }

@@ -1,5 +1,9 @@
 package tv.tiercast.lab.conduct;
 
+import tv.tiercast.core.ledger.LinkSources;
+import com.google.common.collect.TreeBasedTable;
+import com.google.common.collect.Table;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -28,18 +32,23 @@ final class DeclarationPlayer {
 
     private final OperatorSeat seat;
     private final RunLog log;
-    private final Map<Long, List<SiteDeclaration>> byOffsetUs = new TreeMap<>();
+    
+/** By their time in the scenario, and their link. */
+private final Table<Long, String, List<SiteDeclaration>> batches = TreeBasedTable.create();
+
+
     private final List<Plan> plans = new ArrayList<>();
     private int unsettled;
 
     /** A budget that is announced when the run begins, and each site's figure. */
-    private record Plan(Event event, Map<Integer, Long> kbps) {}
+    private record Plan(Event event, String link, Map<Integer, Long> kbps) {}
 
     DeclarationPlayer(Scenario scenario, Map<Integer, Long> needKbps, OperatorSeat seat, RunLog log) {
         this.seat = seat;
         this.log = log;
         Population population = new Population(scenario);
-        for (Event event : scenario.events()) {
+        List<Event> events = scenario.events();
+for (Event event : events) {
             if (event.action() instanceof Action.Budget budget && budget.by() == Action.Budget.By.PLAN) {
                 Map<Integer, Long> kbps = new TreeMap<>();
                 scenario.allSites().stream()
@@ -47,22 +56,20 @@ final class DeclarationPlayer {
                         .forEach(site -> kbps.put(
                                 site,
                                 Math.min(
-                                        BudgetSchedule.kbpsOf(budget, needKbps.getOrDefault(site, 0L)),
-                                        population.uplinkKbps(site))));
-                plans.add(new Plan(event, kbps));
+                                        BudgetSchedule.kbpsOf(budget, budget.link().isEmpty() ? needKbps.getOrDefault(site, 0L) : population.needKbps(site, budget.link())), population.rateKbps(site, budget.link()))));
+                plans.add(new Plan(event, budget.link(), kbps));
             }
         }
         scenario.allSites().stream().forEach(site -> {
-            for (BudgetSchedule.Step step : BudgetSchedule.of(scenario, site, needKbps.getOrDefault(site, 0L))) {
+            for (BudgetSchedule.Step step : Iterables.concat(BudgetSchedule.of(events, site, needKbps.getOrDefault(site, 0L)), BudgetSchedule.ofBranches(events, site, population))) {
                 if (step.by() == Action.Budget.By.OPERATOR && step.atUs() <= scenario.durationS() * 1e6) {
                     Declaration.Builder declaration = Declaration.newBuilder()
-                            .setSource(SOURCE)
+                            .setSource(LinkSources.named(SOURCE, step.link()))
                             .setSequence(step.atUs() + 1)
-                            // The API refuses more than the uplink.
-                            .setKbps(Math.min(step.kbps().orElse(0), population.uplinkKbps(site)))
+                            // The API refuses more than the link's rate.
+                            .setKbps(Math.min(step.kbps().orElse(0), population.rateKbps(site, step.link())))
                             .setWithdrawn(step.kbps().isEmpty());
-                    byOffsetUs
-                            .computeIfAbsent(step.atUs(), at -> new ArrayList<>())
+                    batches.row(step.atUs()).computeIfAbsent(step.link(), link -> new ArrayList<>())
                             .add(SiteDeclaration.newBuilder()
                                     .setSite(site)
                                     .setDeclaration(declaration)
@@ -73,13 +80,11 @@ final class DeclarationPlayer {
     }
 
     void play(long startUs) {
-        unsettled = byOffsetUs.size() + plans.size();
-        byOffsetUs.forEach((offsetUs, batch) -> log.at(
-                startUs + offsetUs,
-                () -> declare(batch, DeclarationSent.newBuilder().setDueUs(startUs + offsetUs))));
+        unsettled = batches.size() + plans.size();
+batches.rowMap().forEach((offsetUs, byLink) -> byLink.values().forEach(batch -> log.at(startUs + offsetUs, () -> declare(batch, DeclarationSent.newBuilder().setDueUs(startUs + offsetUs)))));
         for (int i = 0; i < plans.size(); i++) {
             Plan plan = plans.get(i);
-            String source = SOURCE + "-plan-" + i;
+            String source = LinkSources.named(SOURCE + "-plan-" + i, plan.link);
             log.at(startUs, () -> announce(plan, source, startUs));
         }
     }
@@ -108,7 +113,7 @@ final class DeclarationPlayer {
             log.write(
                     sentUs,
                     RunEvent.newBuilder()
-                            .setDeclarationSent(sent.setSite(each.getSite()).setDeclaration(each.getDeclaration())));
+                            .setDeclarationSent(sent.setSite(each.getSite()).setLink(LinkSources.linkOf(each.getDeclaration())).setDeclaration(each.getDeclaration())));
         }
     }
 

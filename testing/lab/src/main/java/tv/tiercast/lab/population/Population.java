@@ -1,5 +1,6 @@
 package tv.tiercast.lab.population;
 
+import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,7 +76,7 @@ public final class Population {
         if (scenario.sites().linesPerPort() > 0) {
             network.getPolicyBuilder()
                     .putPortKbps(
-                            scenario.sites().branches() == 0 ? "pon*" : "b*/pon*",
+                            "b*/".repeat(scenario.sites().levels().size()) + "pon*",
                             scenario.sites().portKbps());
         }
         if (scenario.channels().basicPackage() > 0) {
@@ -87,13 +88,7 @@ public final class Population {
                             .limit(scenario.channels().basicPackage())
                             .toList());
         }
-        List<LinkConfig> branches = IntStream.range(0, scenario.sites().branches())
-                .mapToObj(branch -> LinkConfig.newBuilder()
-                        .setName("b" + branch)
-                        .setKbps(scenario.sites().branchKbps())
-                        .setTvShare(1)
-                        .build())
-                .toList();
+        List<LinkConfig> branches = scenario.sites().links();
         for (int site = 0; site < scenario.sites().count(); site++) {
             network.addSites(SiteConfig.newBuilder()
                     .setId(site)
@@ -160,10 +155,13 @@ public final class Population {
         Scenario.Sites sites = scenario.sites();
         int first = firstOnLine(ViewerProfile.indexOf(viewer));
         int pon = first / sites.screensPerLine() / Math.max(1, sites.linesPerPort());
-        String around = (sites.branches() == 0 ? "" : "b" + pon % sites.branches() + "/")
-                + (sites.linesPerPort() == 0 ? "" : "pon" + pon + "/");
-        return around.isEmpty() && sites.screensPerLine() == 1 ? "" : around + "line" + first;
-    }
+        StringBuilder around = new StringBuilder();
+for (int level = 0, dealt = pon; level < sites.levels().size(); level++) {
+int branches = sites.levels().get(level).branches();
+around.append('b').append(dealt % branches).append('/');
+dealt /= branches; }
+around.append(sites.linesPerPort() == 0 ? "" : "pon" + pon + "/");
+return around.isEmpty() && sites.screensPerLine() == 1 ? "" : around + "line" + first; }
 
     /** The test pictures are H.264, and a box's first slate takes the codec that is declared. The scores stay as they were. */
     private void declareClipsCodec(ChannelConfig.Builder channel) {
@@ -212,7 +210,16 @@ public final class Population {
         });
     }
 
-    /** What a budget event makes a site's uplink. The first call for a site may take a few milliseconds. */
+    /** Of a link below the uplink, or without a name of the uplink. */
+public long rateKbps(int site, String link) {
+return link.isEmpty() ? uplinkKbps(site) : scenario.sites().levels().get(CharMatcher.is('/').countIn(link)).kbps(); }
+
+/** The need of those who are behind a link below the uplink. */
+public long needKbps(int site, String link) {
+List<Demand> viewers = firstAudience(site).stream().filter(viewer -> port(viewer.id()).startsWith(link + "/")).map(this::typicalDemand).toList();
+return new Optimum(viewers, lineup.maxGroups()).needKbps(); }
+
+/** What a budget event makes a site's uplink. The first call for a site may take a few milliseconds. */
     public long budgetKbps(Action.Budget budget, int site) {
         return Math.round(budget.amount() * (budget.unit() == Action.Budget.Unit.MBPS ? 1000 : needKbps(site)));
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.run;
 
+import tv.tiercast.core.ledger.LinkSources;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tv.tiercast.api.client.OperatorClient;
@@ -23,7 +24,7 @@ record HttpSeat(OperatorClient operator, OperatorClient observer) implements Ope
     public CompletableFuture<List<DeclarationOutcome>> declare(List<SiteDeclaration> declarations) {
         Declaration first = declarations.get(0).getDeclaration();
         BudgetRequest.Builder request = BudgetRequest.newBuilder()
-                .setSource(first.getSource())
+                .setSource(LinkSources.withoutLink(first.getSource())).setLink(LinkSources.linkOf(first))
                 .setSequence(first.getSequence())
                 .setStartsWallMs(first.getStart().getWallMs())
                 .setExpiresInS(first.getLastsMs() / 1_000);

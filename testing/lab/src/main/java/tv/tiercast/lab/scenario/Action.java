@@ -24,8 +24,8 @@ public sealed interface Action {
         OnNode on(NodeName other);
     }
 
-    /** The uplink becomes {@code amount} Mbit/s, or that share of each site's need. */
-    record Budget(SiteSet sites, double amount, Unit unit, By by) implements OnSites {
+    /** A link, or without a name the uplink, becomes {@code amount} Mbit/s, or that share of its need at each site. */
+record Budget(SiteSet sites, double amount, Unit unit, By by, String link) implements OnSites {
         public enum Unit {
             MBPS,
             SHARE_OF_NEED
@@ -42,7 +42,7 @@ public sealed interface Action {
 
         @Override
         public Budget at(SiteSet others) {
-            return new Budget(others, amount, unit, by);
+            return new Budget(others, amount, unit, by, link);
         }
     }
 

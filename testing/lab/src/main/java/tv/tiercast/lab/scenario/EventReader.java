@@ -1,5 +1,6 @@
 package tv.tiercast.lab.scenario;
 
+import tv.tiercast.protocol.config.LinkConfig;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -37,17 +38,19 @@ final class EventReader {
     private final Set<Integer> channels;
     private final NetworkConfig network;
     private final Collection<String> devices;
+private final List<String> links;
 
-    EventReader(int siteCount, int controllers, int agentsPerSite, NetworkConfig network) {
+    EventReader(Scenario.Sites sites, int controllers, int agentsPerSite, NetworkConfig network) {
         this.agentsPerSite = agentsPerSite;
-        this.siteCount = siteCount;
+        this.siteCount = sites.count();
+this.links = sites.links().stream().map(LinkConfig::getName).toList();
         this.controllers = controllers;
         this.network = network;
         this.channels =
                 network.getChannelsList().stream().map(ChannelConfig::getNumber).collect(Collectors.toSet());
         this.devices =
                 network.getDevicesList().stream().map(DeviceConfig::getName).toList();
-        kind("budget", EventReader::budget, "sites", "to_mbps", "to_share_of_need", "by");
+        kind("budget", this::budget, "sites", "to_mbps", "to_share_of_need", "by", "link");
         kind("last_mile", this::lastMile, "sites", "devices", "scale", "loss_percent");
         kind("overrun_tier", this::overrunTier, "sites", "channel", "kbps", "to_kbps");
         kind("stop_tier", this::stopTier, "sites", "channel", "kbps");
@@ -104,18 +107,22 @@ final class EventReader {
         return events;
     }
 
-    private static Action budget(YamlMap event) {
+    private Action budget(YamlMap event) {
         if (event.has("to_mbps") == event.has("to_share_of_need")) {
             throw event.error("a budget event takes either 'to_mbps' or 'to_share_of_need'");
         }
         Action.Budget.By by = choice(event, "by", Action.Budget.By.OPERATOR);
+String link = event.get("link").map(name -> linkNamed(name, by)).orElse("");
         if (event.has("to_mbps")) {
             double mbps = event.require("to_mbps").number(0, ScenarioReader.MAX_MBPS);
-            return new Action.Budget(sites(event), mbps, Action.Budget.Unit.MBPS, by);
+            return new Action.Budget(sites(event), mbps, Action.Budget.Unit.MBPS, by, link);
         }
         double share = event.require("to_share_of_need").number(0, 100);
-        return new Action.Budget(sites(event), share, Action.Budget.Unit.SHARE_OF_NEED, by);
-    }
+        return new Action.Budget(sites(event), share, Action.Budget.Unit.SHARE_OF_NEED, by, link); }
+
+private String linkNamed(YamlValue name, Action.Budget.By by) {
+if (links.isEmpty() || by == Action.Budget.By.NOBODY) { throw name.error("'link' needs sites with 'branches', and cannot go with 'by: nobody'"); }
+return name.oneOf(links); }
 
     private List<String> devices(YamlMap event) {
         return event.get("devices").map(YamlValue::oneOrMore).orElse(List.of()).stream()

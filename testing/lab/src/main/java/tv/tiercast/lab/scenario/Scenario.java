@@ -1,5 +1,8 @@
 package tv.tiercast.lab.scenario;
 
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import tv.tiercast.protocol.config.LinkConfig;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
@@ -62,8 +65,21 @@ public record Scenario(
             int screensPerLine,
             int linesPerPort,
             int portKbps,
-            int branches,
-            long branchKbps) {}
+            List<Level> levels) {
+/** Each site's tree. A link is named for its way down, as b2/b0 is the first under b2. */
+public List<LinkConfig> links() {
+List<LinkConfig> links = new ArrayList<>();
+List<String> ends = List.of("");
+for (Level level : levels) {
+List<LinkConfig> added = ends.stream().flatMap(under -> IntStream.range(0, level.branches).mapToObj(branch -> LinkConfig.newBuilder()
+.setName((under.isEmpty() ? "b" : under + "/b") + branch).setUnder(under).setKbps(level.kbps).setTvShare(1).build())).toList();
+links.addAll(added);
+ends = added.stream().map(LinkConfig::getName).toList(); }
+return links; }
+}
+
+/** So many links of this rate hang under each link of the level above. */
+public record Level(int branches, long kbps) {}
 
     /** Channel n, from 1, draws viewers in proportion to n to the power of minus {@code zipf}. */
     public record Channels(int count, double zipf, int basicPackage) {}
@@ -139,8 +155,7 @@ public record Scenario(
                 sites.screensPerLine,
                 sites.linesPerPort,
                 sites.portKbps,
-                sites.branches,
-                sites.branchKbps);
+                sites.levels);
         List<Event> scaled =
                 script.stream().map(event -> event.scale(sites.count, count)).toList();
         return with(seed, durationS, fleet, links, scaled);

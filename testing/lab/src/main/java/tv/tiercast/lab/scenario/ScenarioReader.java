@@ -1,5 +1,6 @@
 package tv.tiercast.lab.scenario;
 
+import java.util.ArrayList;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -95,7 +96,7 @@ final class ScenarioReader {
                 reports(file.map("reports")),
                 file.number("messages_lost", 0.002, 0, 1),
                 video(file, network.getChannelsCount()),
-                new EventReader(sites.count(), controllers, agentsPerSite, network).read(file.list("events")));
+                new EventReader(sites, controllers, agentsPerSite, network).read(file.list("events")));
     }
 
     private static Scenario.@Nullable Video video(YamlMap file, int channels) {
@@ -144,7 +145,6 @@ final class ScenarioReader {
                 "port_mbps",
                 "branches",
                 "branch_mbps");
-        boolean hasBranches = sites.has("branches") || sites.has("branch_mbps");
         boolean hasPorts = sites.has("lines_per_port") || sites.has("port_mbps");
         List<Double> uplink = sites.get("uplink_mbps")
                 .map(range -> range.oneOrMore().stream()
@@ -163,9 +163,22 @@ final class ScenarioReader {
                 sites.integer("screens_per_line", 1, 1, 32),
                 hasPorts ? sites.integer("lines_per_port", 1, 128) : 0,
                 hasPorts ? (int) Math.round(1000 * sites.number("port_mbps", 0.001, PortRates.MAX_KBPS / 1e3)) : 0,
-                hasBranches ? sites.integer("branches", 1, LinkTree.MAX_LINKS) : 0,
-                hasBranches ? Math.round(1000 * sites.number("branch_mbps", 0.001, MAX_MBPS)) : 0);
-    }
+                levels(sites)); }
+
+/** Each key has a figure for each level of the tree. */
+private static List<Scenario.Level> levels(YamlMap sites) {
+if (!sites.has("branches") && !sites.has("branch_mbps")) { return List.of(); }
+List<YamlValue> counts = sites.require("branches").oneOrMore();
+List<YamlValue> rates = sites.require("branch_mbps").oneOrMore();
+if (counts.size() != rates.size() || counts.size() > LinkTree.MAX_DEPTH) {
+throw sites.error("'branches' and 'branch_mbps' each need a figure for each of up to " + LinkTree.MAX_DEPTH + " levels"); }
+List<Scenario.Level> levels = new ArrayList<>();
+for (int i = 0, ends = 1, room = LinkTree.MAX_LINKS; i < counts.size(); i++) {
+int branches = counts.get(i).integer(1, room / ends);
+ends *= branches;
+room -= ends;
+levels.add(new Scenario.Level(branches, Math.round(1000 * rates.get(i).number(0.001, MAX_MBPS)))); }
+return levels; }
 
     private static Scenario.Reports reports(YamlMap reports) {
         reports.allow("lost", "duplicated", "late", "late_max_s", "paced", "probing", "bundled");

@@ -37,5 +37,6 @@ public enum Mix {
     /** Channels get least priorities and reserved tiers, in regions and for a time, under budgets that often bind. */
     CHANNELS,
     /** Uplinks shrink with no reading, and feeds lose packets, so that forwarders must infer what gets through. */
-    CONGESTION
-}
+    CONGESTION,
+/** A plot of another mix, at sites with trees of links that bind and are cut. */
+TREE }

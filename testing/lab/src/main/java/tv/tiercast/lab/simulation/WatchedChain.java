@@ -1,5 +1,6 @@
 package tv.tiercast.lab.simulation;
 
+import tv.tiercast.core.ledger.LinkBudgets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -214,7 +215,7 @@ final class WatchedChain {
         List<Decision> decisions = new ArrayList<>();
         decisions.add(Decision.newBuilder()
                 .setSnapshot(baseOf(chain))
-                .setBudgetKbps(ledger.budgetKbps())
+                .setBudgetKbps(ledger.budgetKbps()).putAllLinkBudgetKbps(LinkBudgets.effectiveKbpsByName(ledger.budget()))
                 .build());
         for (ChainStep step : Steps.parsed(chain.getTailList())) {
             Decision.Builder decision = Decision.newBuilder();
@@ -224,7 +225,7 @@ final class WatchedChain {
             } else {
                 decision.setRecord(applyInRows(ledger, step.getRecord()));
             }
-            decisions.add(decision.setBudgetKbps(ledger.budgetKbps()).build());
+            decisions.add(decision.setBudgetKbps(ledger.budgetKbps()).putAllLinkBudgetKbps(LinkBudgets.effectiveKbpsByName(ledger.budget())).build());
         }
         return decisions;
     }
