@@ -151,7 +151,7 @@ class TreeIT {
                 .get("ticket")
                 .asText();
         Command watch = tiercast.start("watch", "--ticket", ticket, "--agent", cluster.agent, "--channel", 3);
-        watch.says("films at 4000");
+        watch.says("at 4000 kbit");
         return watch;
     }
 
