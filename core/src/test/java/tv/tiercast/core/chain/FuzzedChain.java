@@ -31,7 +31,7 @@ final class FuzzedChain {
         site = new ModelSite(random.nextLong(), Lineup.of(network.build()));
 
         site.refusesEarlierRequests = random.nextBoolean();
-        site.forwarder.runsOldRelease = seed % 4 == 0;
+        site.forwarder.deliversUnsaved = seed % 4 == 0;
         if (mix == ChainMix.TREE) {
             site.namesPorts = true;
             site.configureLinks(ModelShard.UPLINK_KBPS);
