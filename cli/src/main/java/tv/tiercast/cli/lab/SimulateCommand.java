@@ -46,7 +46,7 @@ public final class SimulateCommand implements Callable<Integer> {
             names = "--mix",
             paramLabel = "MIX",
             description = "The kind of plot: default, tight, restore, long, fallback, lines, homes, unheard, stalls,"
-                    + " slow, steady, codecs, renewals, packages, planned, tiers, channels or congestion.")
+                    + " slow, steady, codecs, renewals, packages, planned, tiers, channels, congestion or tree.")
     private Mix mix = Mix.DEFAULT;
 
     @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")

@@ -1,6 +1,5 @@
 package tv.tiercast.core.ledger;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.config.LinkConfig;
@@ -49,8 +49,11 @@ public final class LinkBudgets {
 
     /** The same by name, for the links below the uplink. */
     public static Map<String, Long> effectiveKbpsByName(Budget site) {
-        return site.getLinksCount() == 0 ? Map.of() : site.getLinksList().stream()
-                .collect(Collectors.toMap(link -> link.getConfig().getName(), link -> Budgets.effectiveKbps(link.getBudget())));
+        return site.getLinksCount() == 0
+                ? Map.of()
+                : site.getLinksList().stream()
+                        .collect(Collectors.toMap(
+                                link -> link.getConfig().getName(), link -> Budgets.effectiveKbps(link.getBudget())));
     }
 
     /** Changes the budget of each link below the uplink. It returns the very same one if that changes nothing. */

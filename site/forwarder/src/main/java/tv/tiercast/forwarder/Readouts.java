@@ -1,6 +1,5 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.core.ledger.LinkBudgets;
 import com.google.common.base.Ascii;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -12,6 +11,7 @@ import java.util.function.LongSupplier;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.forwarder.Handoffs.Handoff;
 import tv.tiercast.forwarder.plane.Feed;
@@ -75,7 +75,9 @@ final class Readouts {
 
     private static Decision.Builder under(Budget budget) {
         Decision.Builder decision = Decision.newBuilder().setBudgetKbps(Budgets.effectiveKbps(budget));
-        return budget.getLinksCount() == 0 ? decision : decision.putAllLinkBudgetKbps(LinkBudgets.effectiveKbpsByName(budget));
+        return budget.getLinksCount() == 0
+                ? decision
+                : decision.putAllLinkBudgetKbps(LinkBudgets.effectiveKbpsByName(budget));
     }
 
     /** Reading the clock may end overdue handoffs. */

@@ -2,9 +2,11 @@ package tv.tiercast.checker;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import tv.tiercast.checker.history.BranchReading;
 import tv.tiercast.checker.history.DeclarationAnswered;
 import tv.tiercast.checker.history.DeclarationSent;
 import tv.tiercast.checker.history.Fault;
@@ -73,6 +75,8 @@ final class Story {
     /** If not 0, records bear a time of day: this many seconds after the story began. */
     double plannedAtS;
 
+    private final Map<String, Long> linkBudgets = new HashMap<>();
+
     private long nowUs;
     private long version;
     private long parent;
@@ -100,6 +104,39 @@ final class Story {
     /** The same with {@link #twoViewers}; version 1,026. */
     static Story chainOfTwo() {
         return ofChain().at(1).joins(1, 1, 4_500).joins(4, 2, 4_500).at(2);
+    }
+
+    /** An opened site with the branches east and west, of 6,000 kbit/s, and olt under east, of 5,000. */
+    static Story ofRing() {
+        Story story = new Story();
+        story.header.setAgentsPerSite(1);
+        return story.link("east", "", 6_000)
+                .link("west", "", 6_000)
+                .link("olt", "east", 5_000)
+                .opens()
+                .at(1);
+    }
+
+    private Story link(String name, String under, long kbps) {
+        header.getNetworkBuilder()
+                .getSitesBuilder(0)
+                .addLinksBuilder()
+                .setName(name)
+                .setUnder(under)
+                .setKbps(kbps)
+                .setTvShare(1);
+        return budget(name, kbps);
+    }
+
+    Story budget(String link, long kbps) {
+        linkBudgets.put(link, kbps);
+        return this;
+    }
+
+    /** Those who ask from now on are behind this link, each on a line of its own. */
+    Story behind(String link) {
+        port = link + "/";
+        return this;
     }
 
     static Holding.Builder holds(long viewer, int channel, int kbps, Reason reason) {
@@ -202,7 +239,7 @@ final class Story {
                         .setId(++requestId)
                         .setChannel(channel)
                         .setDevice(device)
-                        .setPort(port)
+                        .setPort(port.endsWith("/") ? port + viewer : port)
                         .setPriority(Priority.forNumber((int) viewer % 10))));
     }
 
@@ -241,6 +278,7 @@ final class Story {
         undelivered.add(Decision.newBuilder()
                 .setSnapshot(snapshot)
                 .setBudgetKbps(budgetKbps)
+                .putAllLinkBudgetKbps(linkBudgets)
                 .build());
         return this;
     }
@@ -341,6 +379,12 @@ final class Story {
         return linkHasRead(kbps, 0);
     }
 
+    Story linkReads(String link, long kbps) {
+        return site(SiteEvent.newBuilder()
+                .setBranch(
+                        BranchReading.newBuilder().setLink(link).setKbps(kbps).setDueUs(nowUs)));
+    }
+
     /** The same, written down late. */
     Story linkHasRead(long kbps, long lateUs) {
         return site(SiteEvent.newBuilder()
@@ -376,6 +420,7 @@ final class Story {
         undelivered.add(Decision.newBuilder()
                 .setRecord(record)
                 .setBudgetKbps(budgetKbps)
+                .putAllLinkBudgetKbps(linkBudgets)
                 .build());
         return this;
     }
@@ -404,7 +449,8 @@ final class Story {
                 .setAtUs(nowUs)
                 .setVersion(version)
                 .setFallbackNumber(fallbackNumber)
-                .setBudgetKbps(budgetKbps);
+                .setBudgetKbps(budgetKbps)
+                .putAllLinkBudgetKbps(linkBudgets);
     }
 
     /** A cut for 10 s. */
@@ -425,15 +471,20 @@ final class Story {
     }
 
     Story declares(long sequence, long kbps, DeclarationAnswered.Outcome outcome) {
+        return declares("", sequence, kbps, outcome);
+    }
+
+    Story declares(String link, long sequence, long kbps, DeclarationAnswered.Outcome outcome) {
         run(RunEvent.newBuilder()
                 .setDeclarationSent(DeclarationSent.newBuilder()
+                        .setLink(link)
                         .setDeclaration(Declaration.newBuilder()
-                                .setSource("noc")
+                                .setSource("noc" + link)
                                 .setSequence(sequence)
                                 .setKbps(kbps))));
         return run(RunEvent.newBuilder()
                 .setDeclarationAnswered(DeclarationAnswered.newBuilder()
-                        .setSource("noc")
+                        .setSource("noc" + link)
                         .setSequence(sequence)
                         .setOutcome(outcome)));
     }

@@ -2,6 +2,7 @@ package tv.tiercast.core.plan.tree;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Priorities;
@@ -36,6 +37,10 @@ final class LinkFeed {
 
     /** The same, as the link's floors have last counted it. */
     private long countedTiersByRank;
+
+    // By the last rank that keeps its tiers, from none. They hold while the channel has this version.
+    private final int[] leastByRankKbps = new int[Priorities.COUNT + 1];
+    private long leastVersion = Long.MIN_VALUE;
 
     LinkFeed(FedChannel channel, int link, @Nullable LinkFeed above) {
         this.channel = channel;
@@ -101,6 +106,56 @@ final class LinkFeed {
         int kept = tiersThrough(byRank, level - Levels.shortfall(0));
         int lowest = Integer.lowestOneBit(tiersThrough(byRank, Priorities.COUNT - 1));
         return costKbps(kept) + ((lowest & ~kept) == 0 ? 0 : cheapestKbps);
+    }
+
+    /** The same for its viewers as they are, where devices may have different lowest tiers. It is no bound, and is dearer to find. */
+    int leastKbps(int rank) {
+        if (leastVersion != channel.version) {
+            leastVersion = channel.version;
+            Arrays.fill(leastByRankKbps, -1);
+        }
+        if (leastByRankKbps[rank + 1] < 0) {
+            leastByRankKbps[rank + 1] = costKbps(withPictures(rank < 0 ? 0 : tiersThrough(tiersByRank, rank), null));
+        }
+        return leastByRankKbps[rank + 1];
+    }
+
+    /** What it adds to that, if one viewer of a cohort moves to a tier. */
+    int addedKbps(TreeCohort cohort, int tier) {
+        boolean alone = cohort.viewers == 1;
+        long byRank = alone && cohorts(cohort.tier, cohort.rank) == 1
+                ? tiersByRank & ~bit(cohort.rank, cohort.tier)
+                : tiersByRank;
+        return costKbps(withPictures(tiersThrough(byRank, cohort.rank) | 1 << tier, alone ? cohort : null))
+                - leastKbps(cohort.rank);
+    }
+
+    /** What that move adds at most, if nobody is lowered. */
+    int addedBesideAllKbps(TreeCohort cohort, int tier) {
+        boolean closes = cohort.viewers == 1 && cohorts(cohort.tier) == 1;
+        return costKbps((1 << tier) & ~tiersThrough(tiersByRank, cohort.rank)) - (closes ? costsKbps[cohort.tier] : 0);
+    }
+
+    /** These tiers, and those that it takes for everyone with a picture to keep one without moving up. */
+    int withPictures(int tiers, @Nullable TreeCohort except) {
+        int open = tiers;
+        for (int needed = dearestNeeded(open, except); needed != 0; needed = dearestNeeded(open, except)) {
+            open |= needed;
+        }
+        return open;
+    }
+
+    /** Of the lowest tiers of those who can fall to none of these. */
+    private int dearestNeeded(int open, @Nullable TreeCohort except) {
+        int needed = 0;
+        for (TreeCohort cohort : behind) {
+            if (cohort.tier != Preference.PARKED
+                    && !cohort.equals(except)
+                    && (open & cohort.wish.options() & ((2 << cohort.tier) - 1)) == 0) {
+                needed |= cohort.lowestOption();
+            }
+        }
+        return Integer.highestOneBit(needed & ~open);
     }
 
     /** Counts a cohort's move, and returns what that adds to the link's load. */

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
@@ -50,20 +51,19 @@ final class TreeAdmission {
     Obstacle admit(Seat seat, TreeCohort asker, @Nullable TreeCohort former, boolean frugal) {
         int mark = plan.mark();
         int keptLevel = Levels.shortfall(asker.rank) - 1;
-        long[] floorsKbps = plan.floorsKbps(keptLevel);
+        int bestCarried = asker.wish.bestOf(asker.feed.tiers() & asker.wish.options(), seat.heldTier());
+        boolean takesNothing =
+                asker.wish.penalty(bestCarried) == 0 && (former == null || !former.feed.equals(asker.feed));
+        // A refusal would leave it where it is, so the room that it would free is nobody's to claim.
+        asker.gone = true;
+        long[] claimsKbps = claims.aboveKbps(takesNothing || !holds.wasScarce() ? 0 : asker.rank);
+        asker.gone = false;
+        KeptRoom kept = new KeptRoom(plan, asker, claimsKbps, claims.reservedKbps(refusedAbove(seat), draft.lineup));
         if (former != null) {
             plan.move(former, Preference.PARKED, false);
             former.gone = true;
         }
-        int bestCarried = asker.wish.bestOf(asker.feed.tiers() & asker.wish.options(), seat.heldTier());
-        boolean takesNothing = asker.wish.penalty(bestCarried) == 0;
-        asker.gone = true; // it has no claim of its own yet
-        long[] claimsKbps = claims.aboveKbps(takesNothing || !holds.wasScarce() ? 0 : asker.rank);
-        asker.gone = false;
-        long[] keptKbps = claims.reservedKbps(refusedAbove(seat), draft.lineup);
-        Arrays.setAll(keptKbps, link -> keptKbps[link] + claimsKbps[link]);
-
-        Obstacle obstacle = seat(asker, tiersInTurn(asker, seat.heldTier(), keptLevel), floorsKbps, keptKbps);
+        Obstacle obstacle = seat(asker, tiersInTurn(asker, seat.heldTier(), keptLevel), seat.heldTier(), kept);
         if (obstacle == null) {
             raising.restore();
             if (!frugal && asker.tier != Preference.PARKED && asker.wish.penalty(asker.tier) > 0) {
@@ -112,23 +112,45 @@ final class TreeAdmission {
         return cost;
     }
 
-    /** Puts it on the first of these tiers that fits. Otherwise it returns what stood in the way of its lowest. */
-    private @Nullable Obstacle seat(TreeCohort asker, List<Integer> tiers, long[] floorsKbps, long[] keptKbps) {
+    /** Puts it on the first of these tiers that fits. Otherwise it returns what stood in the way of its lowest, and the caller must undo. */
+    private @Nullable Obstacle seat(TreeCohort asker, List<Integer> tiers, int heldTier, KeptRoom kept) {
         Obstacle ofLowest = null;
         for (int tier : tiers) {
             int mark = plan.mark();
             plan.move(asker, tier, false);
-            Obstacle obstacle = fit(asker, floorsKbps, keptKbps);
+            Obstacle obstacle = fit(asker, tier != heldTier && 1 << tier != asker.lowestOption(), kept);
             if (obstacle == null) {
                 return null;
             }
             ofLowest = 1 << tier == asker.lowestOption() ? obstacle : ofLowest;
             plan.undo(mark);
         }
-        return ofLowest;
+        return ofLowest == null || ofLowest.reason() == Reason.PRIORITY ? ofLowest : seatByForce(asker, ofLowest, kept);
     }
 
-    private @Nullable Obstacle fit(TreeCohort asker, long[] floorsBeforeKbps, long[] keptKbps) {
+    /** On its lowest tier, where the usual fit has found no room. */
+    private @Nullable Obstacle seatByForce(TreeCohort asker, Obstacle obstacle, KeptRoom kept) {
+        plan.move(asker, Integer.numberOfTrailingZeros(asker.lowestOption()), false);
+        int mark = plan.mark();
+        if (!GiveWay.to(asker, asker.rank - 1, plan)) {
+            plan.undo(mark);
+            if (obstacle.reason() != Reason.BUDGET || !parksFor(asker)) {
+                return obstacle;
+            }
+        }
+        return priorityObstacle(kept, false);
+    }
+
+    /** Parks lower priorities, if the policy allows that and no higher priority loses a tier. */
+    private boolean parksFor(TreeCohort asker) {
+        int mark = plan.mark();
+        return draft.lineup.mayPark(asker.rank)
+                && shedding.fit(asker.feed.channel, Levels.parking(asker.rank)) == TreeShedding.FITS
+                && Arrays.stream(plan.harmSince(mark), Levels.shortfall(0), Levels.shortfall(asker.rank))
+                        .allMatch(harm -> harm == 0);
+    }
+
+    private @Nullable Obstacle fit(TreeCohort asker, boolean aboveLowest, KeptRoom kept) {
         int keptLevel = Levels.shortfall(asker.rank) - 1;
         int lacking = shedding.fit(asker.feed.channel, keptLevel);
         if (lacking != TreeShedding.FITS) {
@@ -136,13 +158,11 @@ final class TreeAdmission {
                     ? new Obstacle(Reason.CONSOLIDATION, LinkTree.UPLINK)
                     : new Obstacle(Reason.BUDGET, lacking);
         }
-        for (LinkFeed feed = asker.feed; feed != null; feed = feed.above) {
-            long floorKbps = plan.floorKbps(feed.link, keptLevel);
-            if (floorKbps > floorsBeforeKbps[feed.link]
-                    && floorKbps + keptKbps[feed.link] > plan.budgetKbps(feed.link)) {
-                return new Obstacle(Reason.PRIORITY, feed.link);
-            }
-        }
-        return null;
+        return priorityObstacle(kept, aboveLowest);
+    }
+
+    private static @Nullable Obstacle priorityObstacle(KeptRoom kept, boolean aboveLowest) {
+        int taken = kept.takenOn(aboveLowest);
+        return taken == Ledger.NONE ? null : new Obstacle(Reason.PRIORITY, taken);
     }
 }

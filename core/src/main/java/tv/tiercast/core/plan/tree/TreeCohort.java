@@ -52,6 +52,15 @@ final class TreeCohort {
         return Integer.lowestOneBit(wish.options());
     }
 
+    /** By where it began too, since the plan may be a trial of its claim. */
+    boolean mayWantMore() {
+        return !gone && (wantsMoreThan(tier) || wantsMoreThan(firstTier));
+    }
+
+    private boolean wantsMoreThan(int some) {
+        return some != Preference.PARKED && (ownWish.betterThan(some) | claim.betterThan(some)) != 0;
+    }
+
     /** 0 on the slate. */
     int kbps() {
         return tier == Preference.PARKED ? 0 : feed.channel.ladder.kbps(tier);

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.LinkTree;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.solve.Levels;
@@ -30,6 +31,7 @@ final class TreePlan {
     private final List<TreeCohort> claimants = new ArrayList<>();
     private final long[] budgetsKbps;
     private final long[] loadsKbps;
+    private final long reservedKbps;
     private final long[][] floorsKbps;
 
     /** The feeds that the floors may not count rightly. */
@@ -46,7 +48,8 @@ final class TreePlan {
         budgetsKbps = LinkBudgets.effectiveKbps(budget);
         loadsKbps = new long[tree.size()];
         floorsKbps = new long[tree.size()][Levels.COUNT];
-        loadsKbps[LinkTree.UPLINK] = lineup.charges().reservedKbps();
+        reservedKbps = lineup.charges().reservedKbps();
+        loadsKbps[LinkTree.UPLINK] = reservedKbps;
         Arrays.fill(floorsKbps[LinkTree.UPLINK], loadsKbps[LinkTree.UPLINK]);
         for (int link = 0; link < tree.size(); link++) {
             feedsByLink.add(new ArrayList<>());
@@ -242,11 +245,29 @@ final class TreePlan {
         }
     }
 
-    /** By link. */
-    long[] floorsKbps(int level) {
-        long[] kbps = new long[tree.size()];
-        Arrays.setAll(kbps, link -> floorKbps(link, level));
+    /** What the link would carry if the ranks after this one fell as far as they can with a picture. */
+    long leastKbps(int link, int rank) {
+        long kbps = link == LinkTree.UPLINK ? reservedKbps : 0;
+        for (LinkFeed feed : feedsOn(link)) {
+            kbps += feed.leastKbps(rank);
+        }
         return kbps;
+    }
+
+    /** By link, the first rank behind it that may want a better tier. */
+    int[] firstWantingRanks() {
+        int[] ranks = new int[tree.size()];
+        Arrays.fill(ranks, Priorities.COUNT);
+        for (FedChannel channel : channels) {
+            for (TreeCohort cohort : channel.uplink.behind) {
+                if (cohort.mayWantMore()) {
+                    for (LinkFeed feed = cohort.feed; feed != null; feed = feed.above) {
+                        ranks[feed.link] = Math.min(ranks[feed.link], cohort.rank);
+                    }
+                }
+            }
+        }
+        return ranks;
     }
 
     private void place(TreeCohort cohort, int tier) {

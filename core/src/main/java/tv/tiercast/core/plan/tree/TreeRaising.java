@@ -40,9 +40,6 @@ final class TreeRaising {
     /** What each link has left for the level. */
     private final long[] limitsKbps;
 
-    /** By link, the most that one viewer's step has had room to add. */
-    private final int[] largestStepsKbps;
-
     // What is being raised.
     private int level;
     private int rank;
@@ -52,7 +49,7 @@ final class TreeRaising {
 
     // Of the step that is being weighed. For each depth, the cohorts that leave each tier.
     private final int[][] leavers = new int[LinkTree.MAX_DEPTH + 2][Ladder.MAX_TIERS];
-    private final int[] addedByLinkKbps;
+
     private double gain;
     private double cost;
     private boolean fits;
@@ -61,8 +58,7 @@ final class TreeRaising {
         this.plan = plan;
         this.shedding = shedding;
         prices = new double[plan.tree.size()];
-        largestStepsKbps = new int[plan.tree.size()];
-        addedByLinkKbps = new int[plan.tree.size()];
+
         limitsKbps = new long[plan.tree.size()];
     }
 
@@ -87,11 +83,6 @@ final class TreeRaising {
     /** The links that have had no room for a step so far. */
     BitSet shortLinks() {
         return shortLinks;
-    }
-
-    /** The most that one viewer's step has had room to add to a link so far, whether or not others got that room. */
-    int largestStepKbps(int link) {
-        return largestStepsKbps[link];
     }
 
     /** What a kbit/s costs on a link, for a level that has so much left there. */
@@ -183,9 +174,6 @@ final class TreeRaising {
             int tier = Integer.numberOfTrailingZeros(rest);
             if (weigh(feed, whole, tier)) {
                 steps.add(new Step(feed, whole, tier, gain / Math.max(cost, Float.MIN_NORMAL), feed.channel.listing));
-                for (LinkFeed next = feed; next != null && !whole; next = next.above) {
-                    largestStepsKbps[next.link] = Math.max(largestStepsKbps[next.link], addedByLinkKbps[next.link]);
-                }
             }
         }
     }
@@ -256,7 +244,7 @@ final class TreeRaising {
             after &= cohortsByTier[from] == feed.cohorts(from, rank) ? ~LinkFeed.bit(rank, from) : -1;
         }
         int addedKbps = feed.floorKbps(after, level) - feed.floorKbps(feed.tiersByRank(), level);
-        addedByLinkKbps[feed.link] = addedKbps;
+
         if (addedKbps > 0 && plan.floorKbps(feed.link, level) + addedKbps > limitsKbps[feed.link]) {
             fits = false;
             shortLinks.set(feed.link);

@@ -85,7 +85,7 @@ public final class TreeRationing {
         TreeAdmission admission = new TreeAdmission(plan, shedding, raising, holds, draft);
         LongSet askers = new LongOpenHashSet();
         for (SiteRequest request : requests) {
-            if (!askers.add(request.getViewer())) {
+            if (outranksOneAdmitted(request) || !askers.add(request.getViewer())) {
                 break;
             }
             settle(request, admission, frugal);
@@ -94,6 +94,15 @@ public final class TreeRationing {
             }
         }
         return askers.size();
+    }
+
+    /** In one record, the room that this one takes would seem to have gone to the lower priority. */
+    private boolean outranksOneAdmitted(SiteRequest request) {
+        Ladder ladder = draft.lineup.ladder(request.getChannel());
+        return holds.wasScarce()
+                && ladder != null
+                && admitted.keySet().stream()
+                        .anyMatch(seat -> seat.rank > ladder.rankOf(Priorities.rank(request.getPriority())));
     }
 
     /** Ends the record. Null if the draft overfills a shared line, and must be made again. */

@@ -51,6 +51,9 @@ final class TreeShedding {
 
     private final TreePlan plan;
 
+    /** As they were at the first ride of this record. */
+    private int @Nullable [] wantingRanks;
+
     // Of the feed that is being looked at, by the tier that its viewers have.
     private final double[][] lossByTierAndRank = new double[Ladder.MAX_TIERS][Ladder.MAX_TIERS * Priorities.COUNT];
     private final int[][] viewersByRank = new int[Ladder.MAX_TIERS][Priorities.COUNT];
@@ -156,8 +159,11 @@ final class TreeShedding {
         }
     }
 
-    /** Makes a step, unless it overfills a link below its own. */
+    /** Makes a step, unless it overfills a link below its own, or spends room there that a higher priority may wait for. */
     private boolean tryMove(Step step, boolean regrouped) {
+        if (step.to > step.from && ridesPastWaiting(step)) {
+            return false;
+        }
         int mark = plan.mark();
         move(step, regrouped);
         if (mayAddBelow(step.feed, step.from, step.to) && anyOverBelow(step.feed)) {
@@ -165,6 +171,20 @@ final class TreeShedding {
             return false;
         }
         return true;
+    }
+
+    private boolean ridesPastWaiting(Step step) {
+        for (TreeCohort cohort : step.feed.behind) {
+            for (LinkFeed feed = cohort.feed;
+                    cohort.tier == step.from && feed != null && feed.cohorts(step.to) == 0;
+                    feed = feed.above) {
+                wantingRanks = wantingRanks == null ? plan.firstWantingRanks() : wantingRanks;
+                if (wantingRanks[feed.link] < cohort.rank) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private static boolean mayAddBelow(LinkFeed feed, int from, int to) {
@@ -185,7 +205,9 @@ final class TreeShedding {
         int open = step.feed.tiers();
         for (TreeCohort cohort : step.feed.behind) {
             if (cohort.tier == step.from) {
+                int entitled = cohort.entitled;
                 plan.move(cohort, step.to == APART ? tierApart(cohort, open) : step.to, regrouped);
+                cohort.entitled = entitled; // a ride is no offer
             }
         }
     }

@@ -1,12 +1,10 @@
 package tv.tiercast.checker.priority;
 
-import java.util.function.Predicate;
 import java.util.Optional;
-import tv.tiercast.checker.replay.ByLink;
-import java.util.List;
-import java.util.OptionalLong;
+import java.util.function.Predicate;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
+import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Cap;
 import tv.tiercast.checker.replay.ReplayedSite;
 
@@ -15,7 +13,7 @@ final class EndedCuts {
     private EndedCuts() {}
 
     /** If the site has just come back from such a cut: the least that its budgets can be, leaving that cut out. */
-static Optional<ByLink> leastBudgets(ReplayedSite site, long atUs) {
+    static Optional<ByLink> leastBudgets(ReplayedSite site, long atUs) {
         for (FaultSpan outage : site.outages().during(atUs - ReplayedSite.SETTLE_US, atUs)) {
             if (outage.fault().getKind() != Fault.Kind.CUT_OFF || outage.untilUs() > atUs + ReplayedSite.SLACK_US) {
                 continue;
@@ -27,16 +25,20 @@ static Optional<ByLink> leastBudgets(ReplayedSite site, long atUs) {
             }
             long sinceUs = site.outages().decidedAfterUs(outage.fromUs(), outage.fromUs());
             Predicate<Cap> counts = cap -> cap.fromUs() <= atUs + ReplayedSite.SLACK_US && cap.untilUs() >= sinceUs;
-ByLink least = least(site, counts.and(cap -> !isInside(cap, outage)));
-if (least(site, counts).isAnywhereBelow(least)) { return Optional.of(least); }
+            ByLink least = least(site, counts.and(cap -> !isInside(cap, outage)));
+            if (least(site, counts).isAnywhereBelow(least)) {
+                return Optional.of(least);
+            }
         }
         return Optional.empty();
     }
 
     private static ByLink least(ReplayedSite site, Predicate<Cap> counts) {
-return site.byLink(link -> link.caps().stream().filter(counts).mapToLong(Cap::kbps).min().orElseThrow()); }
+        return site.byLink(link ->
+                link.caps().stream().filter(counts).mapToLong(Cap::kbps).min().orElseThrow());
+    }
 
-private static boolean isInside(Cap cap, FaultSpan outage) {
+    private static boolean isInside(Cap cap, FaultSpan outage) {
         return cap.fromUs() > outage.fromUs() + ReplayedSite.SLACK_US
                 && cap.untilUs() < outage.untilUs() - ReplayedSite.SLACK_US;
     }

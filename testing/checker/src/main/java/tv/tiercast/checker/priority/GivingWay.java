@@ -48,13 +48,15 @@ final class GivingWay {
 
     void count(ReplayedViewer viewer, Place place, int viewers) {
         Channel channel = channel(place.channel());
-        channel.viewers.merge(seat(viewer, place.channel(), place.kbps()), viewers, (a, b) -> a + b == 0 ? null : a + b);
+        channel.viewers.merge(
+                seat(viewer, place.channel(), place.kbps()), viewers, (a, b) -> a + b == 0 ? null : a + b);
         channel.loads.clear();
         loads.clear();
     }
 
     /** Whether the viewer, who is counted at {@code present}, could have that tier with every link within its limit. */
-    boolean fits(ReplayedViewer viewer, Place present, int channel, int kbps, Squeeze squeeze, IntToLongFunction limitKbps) {
+    boolean fits(
+            ReplayedViewer viewer, Place present, int channel, int kbps, Squeeze squeeze, IntToLongFunction limitKbps) {
         Seat wanted = new Seat(Integer.MIN_VALUE, kbps, PlayableTiers.NOTHING, viewer.way());
         Seat left = seat(viewer, present.channel(), present.kbps());
         List<Integer> lacking = new ArrayList<>();

@@ -1,12 +1,10 @@
 package tv.tiercast.checker.priority;
 
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import tv.tiercast.checker.replay.ByLink;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.stream.IntStream;
+import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.LinkBounds;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.PlayableTiers;
@@ -21,7 +19,9 @@ final class HigherClaims {
     private HigherClaims() {}
 
     /** All the groups that higher priorities may be waiting for, leaving out those that cannot fit anyway. */
-    static ByLink most(ReplayedSite site, int priority, PassedOver state, long decidedAfterUs, long atUs) { Set<List<Integer>> groups = new HashSet<>(); long[] wantedKbps = new long[site.links().size()];
+    static ByLink most(ReplayedSite site, int priority, PassedOver state, long decidedAfterUs, long atUs) {
+        Set<List<Integer>> groups = new HashSet<>();
+        long[] wantedKbps = new long[site.links().size()];
         boolean sitesReportsArrived = site.outages().reportsReachedPlanner(decidedAfterUs, atUs);
         long silentSinceUs = site.outages().silentSinceUs(decidedAfterUs, LONGEST_CLAIM_US);
         for (ReplayedViewer viewer : site.table().viewers()) {
@@ -39,7 +39,7 @@ final class HigherClaims {
             double goal = state.occupancy().catalog().minScore(state.occupancy().priorityOf(viewer))
                     + PlayableTiers.SCORE_TOLERANCE;
             double lossPpm = link.lossPpm() * PassedOver.LOSS_ROUNDING;
-            
+
             double present = menu.score(place.kbps(), lossPpm);
             double reached = present;
             for (int tier = 0; tier < menu.tiers() && reached < goal; tier++) {
@@ -48,17 +48,24 @@ final class HigherClaims {
                 // Under loss, a lower tier may be the better one.
                 boolean better = kbps > place.kbps() || menu.score(kbps, lossPpm) > present;
                 if (better && option && state.alongWayOf(viewer).allMatch(each -> mayFit(viewer, kbps, each))) {
-for (int each : viewer.way()) {
-wantedKbps[each] += groups.add(List.of(each, place.channel(), kbps)) ? state.occupancy().on(each).groupKbps(place.channel(), kbps) : 0; }
+                    for (int each : viewer.way()) {
+                        wantedKbps[each] += groups.add(List.of(each, place.channel(), kbps))
+                                ? state.occupancy().on(each).groupKbps(place.channel(), kbps)
+                                : 0;
+                    }
                     reached = menu.score(kbps, lossPpm);
                 }
             }
         }
-        return ByLink.of(wantedKbps.length, each -> wantedKbps[each]); }
+        return ByLink.of(wantedKbps.length, each -> wantedKbps[each]);
+    }
 
-private static boolean mayFit(ReplayedViewer viewer, int kbps, PassedOver link) {
-int channel = viewer.committed().channel();
-return link.occupancy().costBesideKbps(link.squeezeFor(viewer), channel) + link.occupancy().groupKbps(channel, kbps) <= link.budgetKbps(); }
+    private static boolean mayFit(ReplayedViewer viewer, int kbps, PassedOver link) {
+        int channel = viewer.committed().channel();
+        return link.occupancy().costBesideKbps(link.squeezeFor(viewer), channel)
+                        + link.occupancy().groupKbps(channel, kbps)
+                <= link.budgetKbps();
+    }
 
     private static boolean showedRoom(ReplayedViewer viewer, PassedOver state, LinkBounds link) {
         PlayableTiers menu = state.occupancy().menu(viewer, viewer.committed().channel());

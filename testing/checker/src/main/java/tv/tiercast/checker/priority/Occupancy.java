@@ -1,14 +1,14 @@
 package tv.tiercast.checker.priority;
 
-import java.util.function.IntToLongFunction;
-import tv.tiercast.checker.replay.Branches;
-import tv.tiercast.checker.replay.ByLink;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.replay.Branches;
+import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Catalog;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.Place;
@@ -47,40 +47,57 @@ final class Occupancy {
     private final @Nullable Sum[] sums = new Sum[Squeeze.COUNT];
     private final int link;
 
-/** Those of all the site's links, which count together. */
-private final List<Occupancy> all;
+    /** Those of all the site's links, which count together. */
+    private final List<Occupancy> all;
 
-/** Null at a site with only an uplink. */
-private final @Nullable GivingWay tree;
+    /** Null at a site with only an uplink. */
+    private final @Nullable GivingWay tree;
 
-private int askedBits;
+    private int askedBits;
 
-/**
- * The uplink's.
- *
- * @param places where the viewers that will be counted are: in the ledger, or in what is delivered
- */
-Occupancy(Catalog catalog, int links, Function<ReplayedViewer, Place> places) {
-this(catalog, places, new ArrayList<>(links), links == 1 ? null : new GivingWay(catalog, links));
-all.add(this);
-while (all.size() < links) { all.add(new Occupancy(catalog, places, all, tree)); }
-}
+    /**
+     * The uplink's.
+     *
+     * @param places where the viewers that will be counted are: in the ledger, or in what is delivered
+     */
+    Occupancy(Catalog catalog, int links, Function<ReplayedViewer, Place> places) {
+        this(catalog, places, new ArrayList<>(links), links == 1 ? null : new GivingWay(catalog, links));
+        all.add(this);
+        while (all.size() < links) {
+            all.add(new Occupancy(catalog, places, all, tree));
+        }
+    }
 
-private Occupancy(Catalog catalog, Function<ReplayedViewer, Place> places, List<Occupancy> all, @Nullable GivingWay tree) {
-this.catalog = catalog; this.places = places; this.link = all.size(); this.all = all; this.tree = tree; }
+    private Occupancy(
+            Catalog catalog, Function<ReplayedViewer, Place> places, List<Occupancy> all, @Nullable GivingWay tree) {
+        this.catalog = catalog;
+        this.places = places;
+        this.link = all.size();
+        this.all = all;
+        this.tree = tree;
+    }
 
-int link() { return link; }
+    int link() {
+        return link;
+    }
 
-Occupancy on(int otherLink) { return all.get(otherLink); }
+    Occupancy on(int otherLink) {
+        return all.get(otherLink);
+    }
 
-/** What each link carries. */
-ByLink loads() { return ByLink.of(all.size(), each -> on(each).costKbps(Squeeze.NOBODY)); }
+    /** What each link carries. */
+    ByLink loads() {
+        return ByLink.of(all.size(), each -> on(each).costKbps(Squeeze.NOBODY));
+    }
 
-/** Whether there is one plan for all links in which the viewer has that tier. An uplink alone needs none. */
-boolean fitsTree(Squeeze squeeze, ReplayedViewer viewer, int channel, int kbps, IntToLongFunction limitKbps) {
-return tree == null || tree.fits(viewer, placeOf(viewer), channel, kbps, squeeze, limitKbps); }
+    /** Whether there is one plan for all links in which the viewer has that tier. An uplink alone needs none. */
+    boolean fitsTree(Squeeze squeeze, ReplayedViewer viewer, int channel, int kbps, IntToLongFunction limitKbps) {
+        return tree == null || tree.fits(viewer, placeOf(viewer), channel, kbps, squeeze, limitKbps);
+    }
 
-int groupKbps(int channel, int kbps) { return catalog.costKbps(link, channel, kbps); }
+    int groupKbps(int channel, int kbps) {
+        return catalog.costKbps(link, channel, kbps);
+    }
 
     Place placeOf(ReplayedViewer viewer) {
         return places.apply(viewer);
@@ -108,11 +125,15 @@ int groupKbps(int channel, int kbps) { return catalog.costKbps(link, channel, kb
     }
 
     void count(ReplayedViewer viewer, Place place, int viewers) {
-for (int each : viewer.way()) { on(each).countHere(viewer, place, viewers); }
-if (tree != null && place.kbps() != 0) { tree.count(viewer, place, viewers); }
-}
+        for (int each : viewer.way()) {
+            on(each).countHere(viewer, place, viewers);
+        }
+        if (tree != null && place.kbps() != 0) {
+            tree.count(viewer, place, viewers);
+        }
+    }
 
-private void countHere(ReplayedViewer viewer, Place place, int viewers) {
+    private void countHere(ReplayedViewer viewer, Place place, int viewers) {
         if (place.kbps() == 0) {
             return;
         }

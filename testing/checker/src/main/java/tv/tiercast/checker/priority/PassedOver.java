@@ -1,11 +1,11 @@
 package tv.tiercast.checker.priority;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.function.IntPredicate;
-import tv.tiercast.checker.replay.ByLink;
 import static tv.tiercast.checker.replay.PlayableTiers.SCORE_TOLERANCE;
 
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.PlayableTiers;
 import tv.tiercast.checker.replay.ReplayedViewer;
@@ -24,14 +24,22 @@ record PassedOver(Occupancy occupancy, ByLink budgets, IntPredicate holdsBack) {
     /** A filter rounds loss to a factor of two, so it may plan with this many times what was reported. */
     static final double LOSS_ROUNDING = 1.5;
 
-    PassedOver(Occupancy occupancy, ByLink budgets) { this(occupancy, budgets, link -> false); }
+    PassedOver(Occupancy occupancy, ByLink budgets) {
+        this(occupancy, budgets, link -> false);
+    }
 
-PassedOver on(int link) { return link == occupancy.link() ? this : new PassedOver(occupancy.on(link), budgets, holdsBack); }
+    PassedOver on(int link) {
+        return link == occupancy.link() ? this : new PassedOver(occupancy.on(link), budgets, holdsBack);
+    }
 
-/** The same site, seen from each link that the viewer is behind. */
-Stream<PassedOver> alongWayOf(ReplayedViewer viewer) { return viewer.way().stream().map(this::on); }
+    /** The same site, seen from each link that the viewer is behind. */
+    Stream<PassedOver> alongWayOf(ReplayedViewer viewer) {
+        return viewer.way().stream().map(this::on);
+    }
 
-long budgetKbps() { return budgets.kbps(occupancy.link()); }
+    long budgetKbps() {
+        return budgets.kbps(occupancy.link());
+    }
 
     /** The same site, where the last 1% does not count as free for a viewer that has a picture. */
     PassedOver holdingBack() {
@@ -41,7 +49,7 @@ long budgetKbps() { return budgets.kbps(occupancy.link()); }
     /** The same, but only if no more than that is free. A large step that ends in the last 1% is owed like any other. */
     PassedOver holdingBackIfSpent() {
         ByLink loads = occupancy.loads();
-return new PassedOver(occupancy, budgets, link -> loads.kbps(link) >= on(link).usableKbps());
+        return new PassedOver(occupancy, budgets, link -> loads.kbps(link) >= on(link).usableKbps());
     }
 
     /** Whether the viewer is parked, or scores below its priority's minimum even without loss. */
@@ -77,7 +85,8 @@ return new PassedOver(occupancy, budgets, link -> loads.kbps(link) >= on(link).u
                                 viewer,
                                 occupancy.placeOf(viewer).channel(),
                                 menu.kbps(tier),
-                                Integer.MAX_VALUE) > budgetKbps();
+                                Integer.MAX_VALUE)
+                        > budgetKbps();
             }
         }
         return false;
@@ -125,8 +134,10 @@ return new PassedOver(occupancy, budgets, link -> loads.kbps(link) >= on(link).u
     boolean fits(ReplayedViewer viewer, int kbps, Squeeze squeeze) {
         int channel = occupancy.placeOf(viewer).channel();
         long limitKbps = limitKbps(viewer);
-        return occupancy.costBesideKbps(squeeze, channel) + occupancy.groupKbps(channel, kbps) <= limitKbps && occupancy.costWithKbps(squeeze, viewer, channel, kbps) <= limitKbps
-&& occupancy.fitsTree(squeeze, viewer, channel, kbps, link -> on(link).limitKbps(viewer)); }
+        return occupancy.costBesideKbps(squeeze, channel) + occupancy.groupKbps(channel, kbps) <= limitKbps
+                && occupancy.costWithKbps(squeeze, viewer, channel, kbps) <= limitKbps
+                && occupancy.fitsTree(squeeze, viewer, channel, kbps, link -> on(link).limitKbps(viewer));
+    }
 
     private long limitKbps(ReplayedViewer viewer) {
         return occupancy.placeOf(viewer).isParked() || !holdsBack.test(occupancy.link()) ? budgetKbps() : usableKbps();
@@ -137,13 +148,20 @@ return new PassedOver(occupancy, budgets, link -> loads.kbps(link) >= on(link).u
     }
 
     /** The same site, with some of its budget set aside. */
-    PassedOver less(ByLink kept) { return under(budgets.with(kept, Math::subtractExact)); }
+    PassedOver less(ByLink kept) {
+        return under(budgets.with(kept, Math::subtractExact));
+    }
 
-PassedOver under(ByLink others) { return new PassedOver(occupancy, others, holdsBack); }
+    PassedOver under(ByLink others) {
+        return new PassedOver(occupancy, others, holdsBack);
+    }
 
     /** From the viewer's own link up. */
-String describeLoad(ReplayedViewer viewer) {
-return alongWayOf(viewer).map(link -> link.occupancy.costKbps(Squeeze.NOBODY) + " kbit/s in use of " + link.budgetKbps()).collect(Collectors.joining(", and above that ", "with ", "")); }
+    String describeLoad(ReplayedViewer viewer) {
+        return alongWayOf(viewer)
+                .map(link -> link.occupancy.costKbps(Squeeze.NOBODY) + " kbit/s in use of " + link.budgetKbps())
+                .collect(Collectors.joining(", and above that ", "with ", ""));
+    }
 
     /** It must be so for any loss that the site may have planned with, which the two extremes settle. */
     private static boolean isBetter(PlayableTiers menu, int kbps, int thanKbps, Ceiling ceiling) {

@@ -1,17 +1,15 @@
 package tv.tiercast.checker.priority;
 
-import java.util.Optional;
-import tv.tiercast.checker.replay.ReplayedLink;
-import tv.tiercast.checker.replay.ByLink;
 import static tv.tiercast.checker.replay.Promise.PRIORITY;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Catalog;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
@@ -22,6 +20,7 @@ import tv.tiercast.checker.replay.LineMates.Purpose;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedLink;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
 import tv.tiercast.checker.replay.Request;
@@ -49,13 +48,13 @@ public final class PriorityRule implements PromiseRule {
     private long committedUs = Long.MIN_VALUE / 2;
 
     /** Each link's newest budget that was not one of the {@link EndedCuts}. */
-private final long[] heardKbps;
+    private final long[] heardKbps;
 
-/** The loads before the fallback that the next commit answers, if it does. */
-private @Nullable ByLink unfallen;
+    /** The loads before the fallback that the next commit answers, if it does. */
+    private @Nullable ByLink unfallen;
 
-/** What the groups cost after the last step. */
-private ByLink carried;
+    /** What the groups cost after the last step. */
+    private ByLink carried;
 
     /** Those whom the present install lowers by a record that stands, and has been judged by itself. */
     private final Set<ReplayedViewer> loweredAnyway = new HashSet<>();
@@ -66,8 +65,8 @@ private ByLink carried;
         this.raising = new Raising(site, ceilings);
         this.progress = new Progress(site, ceilings);
         this.forced = new ForcedPlaces(site);
-this.heardKbps = new long[site.links().size()];
-this.carried = site.byLink(ReplayedLink::assignedKbps);
+        this.heardKbps = new long[site.links().size()];
+        this.carried = site.byLink(ReplayedLink::assignedKbps);
     }
 
     @Override
@@ -84,7 +83,9 @@ this.carried = site.byLink(ReplayedLink::assignedKbps);
             return;
         }
         site.links().forEach(link -> followBudget(link, commit, before));
-unfallen = before != null && commit.kind() == Commit.Kind.FALLBACK ? before.occupancy().loads() : null;
+        unfallen = before != null && commit.kind() == Commit.Kind.FALLBACK
+                ? before.occupancy().loads()
+                : null;
         boolean sameCatalog = before != null && before.occupancy().catalog().equals(catalog);
         PassedOver after = before != null && sameCatalog ? apply(commit, before) : rebuild(commit, catalog);
         state = after;
@@ -159,27 +160,38 @@ unfallen = before != null && commit.kind() == Commit.Kind.FALLBACK ? before.occu
     }
 
     private void followBudget(ReplayedLink link, Commit commit, @Nullable PassedOver before) {
-int number = link.number();
-long budgetKbps = commit.budgets().kbps(number);
-if (before == null) { heardKbps[number] = budgetKbps; return; }
-long loadKbps = before.occupancy().on(number).costKbps(Squeeze.NOBODY);
-if (commit.kind() == Commit.Kind.FALLBACK && isOnlyTheSitesCut(link, budgetKbps)) {
-raising.onBudget(number, heardKbps[number], link.budgetKbps(), loadKbps, commit.acceptedUs());
-heardKbps[number] = link.budgetKbps();
-} else if (budgetKbps != heardKbps[number] && budgetKbps >= EndedCuts.leastBudgets(site, commit.acceptedUs()).map(least -> least.kbps(number)).orElse(0L)) {
-// A fallback has already lowered the load, but the dip counts by what it was.
-long unfallenKbps = unfallen == null ? 0 : unfallen.kbps(number);
-raising.onBudget(number, heardKbps[number], budgetKbps, Math.max(unfallenKbps, loadKbps), commit.acceptedUs());
-heardKbps[number] = budgetKbps;
-} }
+        int number = link.number();
+        long budgetKbps = commit.budgets().kbps(number);
+        if (before == null) {
+            heardKbps[number] = budgetKbps;
+            return;
+        }
+        long loadKbps = before.occupancy().on(number).costKbps(Squeeze.NOBODY);
+        if (commit.kind() == Commit.Kind.FALLBACK && isOnlyTheSitesCut(link, budgetKbps)) {
+            raising.onBudget(number, heardKbps[number], link.budgetKbps(), loadKbps, commit.acceptedUs());
+            heardKbps[number] = link.budgetKbps();
+        } else if (budgetKbps != heardKbps[number]
+                && budgetKbps
+                        >= EndedCuts.leastBudgets(site, commit.acceptedUs())
+                                .map(least -> least.kbps(number))
+                                .orElse(0L)) {
+            // A fallback has already lowered the load, but the dip counts by what it was.
+            long unfallenKbps = unfallen == null ? 0 : unfallen.kbps(number);
+            raising.onBudget(
+                    number, heardKbps[number], budgetKbps, Math.max(unfallenKbps, loadKbps), commit.acceptedUs());
+            heardKbps[number] = budgetKbps;
+        }
+    }
 
-/** Whether the site fell back for a cut that no record has carried yet. It counts for the hold all the same. */
-private boolean isOnlyTheSitesCut(ReplayedLink link, long committedKbps) {
-return site.table().fallbackNumber() != 0 && link.budgetKbps() < Math.min(heardKbps[link.number()], committedKbps); }
+    /** Whether the site fell back for a cut that no record has carried yet. It counts for the hold all the same. */
+    private boolean isOnlyTheSitesCut(ReplayedLink link, long committedKbps) {
+        return site.table().fallbackNumber() != 0
+                && link.budgetKbps() < Math.min(heardKbps[link.number()], committedKbps);
+    }
 
-private void noteLoweredAnyway(Commit commit, PassedOver after) {
-Optional<ByLink> uncut = EndedCuts.leastBudgets(site, commit.acceptedUs());
-if (!commit.kind().isOneRecord() || uncut.isEmpty() || commit.budgets().isAnywhereBelow(uncut.get())) {
+    private void noteLoweredAnyway(Commit commit, PassedOver after) {
+        Optional<ByLink> uncut = EndedCuts.leastBudgets(site, commit.acceptedUs());
+        if (!commit.kind().isOneRecord() || uncut.isEmpty() || commit.budgets().isAnywhereBelow(uncut.get())) {
             return;
         }
         for (Placement move : commit.placements()) {
@@ -199,7 +211,8 @@ if (!commit.kind().isOneRecord() || uncut.isEmpty() || commit.budgets().isAnywhe
     private void checkFallback(DeliveryStep step, Catalog catalog) {
         site.judge(Check.LOWERING_BY_FALLBACK);
         PassedOver delivered = new PassedOver(
-                        new Occupancy(catalog, site.links().size(), ReplayedViewer::place), site.table().budgets())
+                        new Occupancy(catalog, site.links().size(), ReplayedViewer::place),
+                        site.table().budgets())
                 .holdingBack();
         site.table().viewers().forEach(viewer -> delivered.occupancy().count(viewer, viewer.place(), 1));
         for (DeliveryStep.Move move : step.moves()) {
@@ -222,10 +235,14 @@ if (!commit.kind().isOneRecord() || uncut.isEmpty() || commit.budgets().isAnywhe
     /** A site that returns is given the net result, so nobody is lowered for a cut that is over. */
     private void checkEndedCuts(DeliveryStep step) {
         ByLink before = carried;
-carried = site.byLink(ReplayedLink::assignedKbps);
+        carried = site.byLink(ReplayedLink::assignedKbps);
         PassedOver now = state;
         ByLink least = EndedCuts.leastBudgets(site, step.acceptedUs()).orElse(null);
-        if (now == null || !step.installed() || site.table().fallbackNumber() != 0 || least == null || least.isAnywhereBelow(before)) {
+        if (now == null
+                || !step.installed()
+                || site.table().fallbackNumber() != 0
+                || least == null
+                || least.isAnywhereBelow(before)) {
             return;
         }
         site.judge(Check.ENDED_CUT);
@@ -249,7 +266,8 @@ carried = site.byLink(ReplayedLink::assignedKbps);
                         move.viewer(),
                         step.atUs(),
                         "it was lowered from " + move.from() + " to " + move.to()
-                                + " by a cut that had ended before the site heard of it, " + uncut.describeLoad(move.viewer())));
+                                + " by a cut that had ended before the site heard of it, "
+                                + uncut.describeLoad(move.viewer())));
     }
 
     @Override
@@ -306,7 +324,8 @@ carried = site.byLink(ReplayedLink::assignedKbps);
     }
 
     private PassedOver rebuild(Commit commit, Catalog catalog) {
-        PassedOver after = new PassedOver(new Occupancy(catalog, site.links().size(), ReplayedViewer::committed), commit.budgets());
+        PassedOver after = new PassedOver(
+                new Occupancy(catalog, site.links().size(), ReplayedViewer::committed), commit.budgets());
         for (ReplayedViewer viewer : site.table().viewers()) {
             after.occupancy().count(viewer, viewer.committed(), 1);
             raising.onPlaced(viewer, after);
@@ -350,8 +369,10 @@ carried = site.byLink(ReplayedLink::assignedKbps);
                             ? kept.orHigher(ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs()))
                             : kept;
             site.judge(commit.kind() == Commit.Kind.CUT ? Check.LOWERING_BY_CUT : Check.LOWERING);
-            if (viewer.way().size() > 1) { site.judge(Check.LOWERING_ON_A_BRANCH); }
-int kbps = after.tierKbps(viewer, ceiling);
+            if (viewer.way().size() > 1) {
+                site.judge(Check.LOWERING_ON_A_BRANCH);
+            }
+            int kbps = after.tierKbps(viewer, ceiling);
             if (kbps != 0) {
                 site.report(
                         PRIORITY,

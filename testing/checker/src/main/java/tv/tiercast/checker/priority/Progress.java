@@ -23,25 +23,26 @@ final class Progress {
     private final Ceilings ceilings;
     private long steadySinceUs;
     private ByLink least;
-private ByLink most;
+    private ByLink most;
     private long lookedUs = Long.MIN_VALUE / 2;
 
     Progress(ReplayedSite site, Ceilings ceilings) {
         this.site = site;
         this.ceilings = ceilings;
-this.least = site.table().budgets();
-this.most = least;
+        this.least = site.table().budgets();
+        this.most = least;
     }
 
     void onCommit(Commit commit, boolean sameCatalog) {
         least = least.with(commit.budgets(), Math::min);
-most = most.with(commit.budgets(), Math::max);
-if (!sameCatalog || IntStream.range(0, least.links()).anyMatch(link -> least.kbps(link) < (1 - WOBBLE) * most.kbps(link))
+        most = most.with(commit.budgets(), Math::max);
+        if (!sameCatalog
+                || IntStream.range(0, least.links()).anyMatch(link -> least.kbps(link) < (1 - WOBBLE) * most.kbps(link))
                 || !commit.refusals().isEmpty()
                 || commit.placements().stream().anyMatch(Progress::followsAnInput)) {
             steadySinceUs = commit.acceptedUs();
             least = commit.budgets();
-most = least;
+            most = least;
         }
     }
 

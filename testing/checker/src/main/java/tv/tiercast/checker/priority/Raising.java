@@ -1,11 +1,11 @@
 package tv.tiercast.checker.priority;
 
-import java.util.List;
-import tv.tiercast.checker.replay.ByLink;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
@@ -23,9 +23,8 @@ final class Raising {
     private final ReplayedSite site;
     private final Ceilings ceilings;
 
-    
-/** By link. */
-private final List<StatedHold> holds;
+    /** By link. */
+    private final List<StatedHold> holds;
 
     private final Waiting waiting = new Waiting();
     private final Map<ReplayedViewer, Shortfall> shortfalls = new LinkedHashMap<>();
@@ -34,13 +33,14 @@ private final List<StatedHold> holds;
     Raising(ReplayedSite site, Ceilings ceilings) {
         this.site = site;
         this.ceilings = ceilings;
-this.holds = site.links().stream().map(link -> new StatedHold()).toList();
+        this.holds = site.links().stream().map(link -> new StatedHold()).toList();
     }
 
     void onBudget(int link, long oldKbps, long newKbps, long loadKbps, long atUs) {
-StatedHold hold = holds.get(link);
+        StatedHold hold = holds.get(link);
         hold.onBudget(oldKbps, newKbps, loadKbps, atUs);
-        if (hold.isFlapping() && newKbps < (1 - Progress.WOBBLE) * oldKbps) { waiting.forgetBehind(link);
+        if (hold.isFlapping() && newKbps < (1 - Progress.WOBBLE) * oldKbps) {
+            waiting.forgetBehind(link);
         }
     }
 
@@ -68,7 +68,10 @@ StatedHold hold = holds.get(link);
     /** The viewer lost a tier that its link could carry. It was for budget if that tier's rate is not free. */
     void onLowered(Placement move, Ceiling kept, PassedOver state) {
         Shortfall shortfall = shortfalls.get(move.viewer());
-        if (shortfall != null && state.alongWayOf(move.viewer()).anyMatch(link -> link.occupancy().costKbps(Squeeze.NOBODY) + kept.kbps() > link.usableKbps())) {
+        if (shortfall != null
+                && state.alongWayOf(move.viewer())
+                        .anyMatch(
+                                link -> link.occupancy().costKbps(Squeeze.NOBODY) + kept.kbps() > link.usableKbps())) {
             shortfall.blameBudget();
         }
     }
@@ -96,7 +99,7 @@ StatedHold hold = holds.get(link);
         boolean reportsArrived = site.outages().reportsReachedAgent(atUs - elapsedUs, atUs);
         lookedUs = atUs;
         holds.forEach(hold -> hold.forgive(atUs));
-Map<Integer, ByLink> claimedAbove = new HashMap<>();
+        Map<Integer, ByLink> claimedAbove = new HashMap<>();
         shortfalls.forEach((viewer, shortfall) -> {
             Ceiling ceiling = reportsArrived ? ceilings.toRise(viewer, atUs - elapsedUs, atUs) : Ceiling.LOWEST;
             if (ceiling.kbps() > 0 && served) {
@@ -117,7 +120,10 @@ Map<Integer, ByLink> claimedAbove = new HashMap<>();
             if (kbps != 0) {
                 site.judge(Check.WAIT);
             }
-            if (viewer.way().stream().allMatch(link -> waitedUs > holds.get(link).longestWaitUs(viewer, state.occupancy().priorityOf(viewer)))) {
+            if (viewer.way().stream()
+                    .allMatch(link -> waitedUs
+                            > holds.get(link)
+                                    .longestWaitUs(viewer, state.occupancy().priorityOf(viewer)))) {
                 waiting.forget(viewer);
                 report(viewer, atUs, "it could have had " + kbps + " for " + waitedUs / 1_000 + " ms", state);
             }
@@ -125,9 +131,10 @@ Map<Integer, ByLink> claimedAbove = new HashMap<>();
     }
 
     void checkRoomWasKept(Commit commit, PassedOver state) {
-site.links().forEach(link -> checkRoomWasKeptOn(state.on(link.number()), commit)); }
+        site.links().forEach(link -> checkRoomWasKeptOn(state.on(link.number()), commit));
+    }
 
-private void checkRoomWasKeptOn(PassedOver state, Commit commit) {
+    private void checkRoomWasKeptOn(PassedOver state, Commit commit) {
         long freeKbps = state.budgetKbps() - state.occupancy().costKbps(Squeeze.NOBODY);
         if (shortfalls.isEmpty() || freeKbps >= state.occupancy().catalog().highestKbps()) {
             return;
@@ -165,7 +172,8 @@ private void checkRoomWasKeptOn(PassedOver state, Commit commit) {
         boolean measured = site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());
         Map<ReplayedViewer, Ceiling> claims = new LinkedHashMap<>();
         shortfalls.forEach((viewer, shortfall) -> {
-            if (state.occupancy().priorityOf(viewer) == priority && viewer.isBehind(state.occupancy().link())) {
+            if (state.occupancy().priorityOf(viewer) == priority
+                    && viewer.isBehind(state.occupancy().link())) {
                 Ceiling now = measured
                         ? ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs())
                         : Ceiling.LOWEST;

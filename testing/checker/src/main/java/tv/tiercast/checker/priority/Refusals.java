@@ -1,12 +1,12 @@
 package tv.tiercast.checker.priority;
 
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
-import tv.tiercast.checker.replay.ByLink;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
@@ -84,9 +84,13 @@ final class Refusals {
 
     /** The most that the site may keep from this priority's requests, for higher ones that it has refused. */
     private ByLink kept(int priority, PassedOver state) {
-return site.byLink(link -> keptFrom(priority).filter(request -> request.viewer().isBehind(link.number()))
-.mapToLong(request -> state.occupancy().on(link.number()).groupKbps(request.channel(), lowestKbps(request, state)))
-.filter(kbps -> kbps <= state.budgets().kbps(link.number())).sum()); }
+        return site.byLink(link -> keptFrom(priority)
+                .filter(request -> request.viewer().isBehind(link.number()))
+                .mapToLong(request ->
+                        state.occupancy().on(link.number()).groupKbps(request.channel(), lowestKbps(request, state)))
+                .filter(kbps -> kbps <= state.budgets().kbps(link.number()))
+                .sum());
+    }
 
     /**
      * A request may be refused only if its lowest tier does not fit with its own and lower priorities on their lowest
@@ -96,12 +100,17 @@ return site.byLink(link -> keptFrom(priority).filter(request -> request.viewer()
         ReplayedViewer viewer = request.viewer();
         int lowestKbps = lowestKbps(request, state);
         site.judge(Check.REFUSAL);
-if (lowestKbps == 0) { return; }
-Squeeze squeeze = request.priority() == 1 && state.occupancy().catalog().mayPark(1) ? Squeeze.toResume(1) : Squeeze.below(request.priority() - 1);
-long costKbps = state.occupancy().costWithKbps(squeeze, viewer, request.channel(), lowestKbps);
-Predicate<PassedOver> fits = room -> costKbps <= room.budgetKbps() && room.occupancy().fitsTree(squeeze, viewer, request.channel(), lowestKbps, room.budgets()::kbps);
-PassedOver unkept = state.less(kept(request.priority(), state));
-if (!fits.test(unkept)) {
+        if (lowestKbps == 0) {
+            return;
+        }
+        Squeeze squeeze = request.priority() == 1 && state.occupancy().catalog().mayPark(1)
+                ? Squeeze.toResume(1)
+                : Squeeze.below(request.priority() - 1);
+        long costKbps = state.occupancy().costWithKbps(squeeze, viewer, request.channel(), lowestKbps);
+        Predicate<PassedOver> fits = room -> costKbps <= room.budgetKbps()
+                && room.occupancy().fitsTree(squeeze, viewer, request.channel(), lowestKbps, room.budgets()::kbps);
+        PassedOver unkept = state.less(kept(request.priority(), state));
+        if (!fits.test(unkept)) {
             if (isAmple(request, state, decidedAfterUs, atUs)) {
                 site.report(
                         Promise.PRIORITY,
@@ -113,23 +122,27 @@ if (!fits.test(unkept)) {
             return;
         }
         PassedOver unwanted = unkept.less(HigherClaims.most(site, request.priority(), state, decidedAfterUs, atUs));
-if (fits.test(unwanted)) {
+        if (fits.test(unwanted)) {
             site.report(
                     Promise.PRIORITY,
                     viewer,
                     atUs,
                     "at priority " + request.priority() + " it was refused channel " + request.channel()
                             + ", though its lowest tier and all that higher priorities could use cost "
-                            + (costKbps + state.budgetKbps() - unwanted.budgetKbps()) + " kbit/s of a budget of " + state.budgetKbps() + (viewer.way().size() == 1 ? "" : ", " + state.describeLoad(viewer)));
+                            + (costKbps + state.budgetKbps() - unwanted.budgetKbps()) + " kbit/s of a budget of "
+                            + state.budgetKbps() + (viewer.way().size() == 1 ? "" : ", " + state.describeLoad(viewer)));
         }
     }
 
     /** Only while the budget binds may a request be refused because {@code max_groups} would lower a higher priority. */
     private boolean isAmple(Refused request, PassedOver state, long decidedAfterUs, long atUs) {
         ByLink wanted = state.occupancy().loads().with(kept(request.priority(), state), Long::sum);
-int highestKbps = state.occupancy().catalog().highestKbps();
-return IntStream.range(0, wanted.links()).allMatch(link -> wanted.kbps(link) + highestKbps <= state.on(link).usableKbps())
-&& HigherClaims.most(site, Squeeze.LOWEST + 1, state, decidedAfterUs, atUs).equals(site.byLink(link -> 0));
+        int highestKbps = state.occupancy().catalog().highestKbps();
+        return IntStream.range(0, wanted.links())
+                        .allMatch(link -> wanted.kbps(link) + highestKbps
+                                <= state.on(link).usableKbps())
+                && HigherClaims.most(site, Squeeze.LOWEST + 1, state, decidedAfterUs, atUs)
+                        .equals(site.byLink(link -> 0));
     }
 
     /** No lower priority's request may take room that has come free for a refused request. A resumption may. */
@@ -147,12 +160,11 @@ return IntStream.range(0, wanted.links()).allMatch(link -> wanted.kbps(link) + h
                 continue;
             }
             site.judge(Check.ROOM_OF_THE_REFUSED);
-            LongSupplier lack = () -> lackKbps(claim.request, state);
-            long wouldLackKbps = state.occupancy().without(lower, lack);
+            long wouldLackKbps = state.occupancy().without(lower, () -> lackKbps(claim.request, state));
             boolean cameFree = wouldLackKbps <= 0 || wouldLackKbps < claim.lackedKbps;
-            LongSupplier floor = () -> state.alongWayOf(viewer).mapToLong(link -> link.occupancy().costKbps(Squeeze.EVERYONE)).sum();
-            boolean addsUplink = floor.getAsLong() > state.occupancy().without(lower, floor);
-            if (cameFree && addsUplink && lack.getAsLong() > Math.max(0, wouldLackKbps) && couldEverFit(claim, state)) {
+            if (cameFree
+                    && state.alongWayOf(viewer).anyMatch(link -> takeRoom(lower, claim.request, link))
+                    && couldEverFit(claim, state)) {
                 site.report(
                         Promise.PRIORITY,
                         viewer,
@@ -167,6 +179,13 @@ return IntStream.range(0, wanted.links()).allMatch(link -> wanted.kbps(link) + h
         }
     }
 
+    private static boolean takeRoom(List<Placement> takers, Refused request, PassedOver link) {
+        LongSupplier floor = () -> link.occupancy().costKbps(Squeeze.EVERYONE);
+        LongSupplier lack = () -> lackOnKbps(request, link);
+        return floor.getAsLong() > link.occupancy().without(takers, floor)
+                && lack.getAsLong() > Math.max(0, link.occupancy().without(takers, lack));
+    }
+
     /** The viewer's next request takes its place. */
     private static boolean stands(Claim claim, Commit commit, PassedOver state) {
         return lowestKbps(claim.request, state) != 0
@@ -177,12 +196,34 @@ return IntStream.range(0, wanted.links()).allMatch(link -> wanted.kbps(link) + h
     private static boolean couldEverFit(Claim claim, PassedOver state) {
         ReplayedViewer viewer = claim.request.viewer();
         Squeeze lowerOnesGone = new Squeeze(claim.request.priority() - 1, claim.request.priority());
-        return state.alongWayOf(viewer).allMatch(link -> link.occupancy().costWithKbps(lowerOnesGone, viewer, claim.request.channel(), lowestKbps(claim.request, state)) <= link.budgetKbps());
+        return state.alongWayOf(viewer)
+                .allMatch(link -> link.occupancy()
+                                .costWithKbps(
+                                        lowerOnesGone,
+                                        viewer,
+                                        claim.request.channel(),
+                                        lowestKbps(claim.request, state))
+                        <= link.budgetKbps());
+    }
+
+    private static long lackKbps(Refused request, PassedOver state) {
+        return state.alongWayOf(request.viewer())
+                .mapToLong(link -> lackOnKbps(request, link))
+                .max()
+                .orElseThrow();
     }
 
     /** Uplink alone. A group too many would make every other request look like a taking of its room. */
-    private static long lackKbps(Refused request, PassedOver state) {
-return state.alongWayOf(request.viewer()).mapToLong(link -> link.occupancy().costWithKbps(Squeeze.EVERYONE, request.viewer(), request.channel(), lowestKbps(request, state), Integer.MAX_VALUE) - link.budgetKbps()).max().orElseThrow(); }
+    private static long lackOnKbps(Refused request, PassedOver link) {
+        return link.occupancy()
+                        .costWithKbps(
+                                Squeeze.EVERYONE,
+                                request.viewer(),
+                                request.channel(),
+                                lowestKbps(request, link),
+                                Integer.MAX_VALUE)
+                - link.budgetKbps();
+    }
 
     /** In the present catalog, which may be newer than the refusal. */
     private static int lowestKbps(Refused request, PassedOver state) {

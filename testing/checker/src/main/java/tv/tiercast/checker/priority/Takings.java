@@ -36,7 +36,10 @@ final class Takings {
         this.commit = commit;
         this.state = state;
         this.occupancy = state.occupancy();
-        List<Placement> lower = select(commit.placements(), taker -> occupancy.priorityOf(taker) > priority && taker.viewer().isBehind(occupancy.link()));
+        List<Placement> lower = select(
+                commit.placements(),
+                taker ->
+                        occupancy.priorityOf(taker) > priority && taker.viewer().isBehind(occupancy.link()));
         admissions = select(lower, taker -> !taker.isMove() && taker.to().kbps() > 0);
         gains = select(lower, this::gains);
         Squeeze floor = Squeeze.below(priority);

@@ -1,12 +1,12 @@
 package tv.tiercast.checker.priority;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import tv.tiercast.checker.replay.ByLink;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.ReplayedViewer;
 
@@ -23,19 +23,22 @@ final class Waiting {
         long waitedUs;
 
         void follow(ByLink budgets) {
-List<Room> earlier = List.copyOf(rooms);
-rooms.clear();
-earlier.forEach(room -> add(room.budgets.with(budgets, Math::min), room.sinceUs));
-add(budgets, waitedUs);
-}
+            List<Room> earlier = List.copyOf(rooms);
+            rooms.clear();
+            earlier.forEach(room -> add(room.budgets.with(budgets, Math::min), room.sinceUs));
+            add(budgets, waitedUs);
+        }
 
-private void add(ByLink budgets, long sinceUs) {
-if (rooms.isEmpty() || !rooms.getLast().budgets.equals(budgets)) { rooms.add(new Room(budgets, sinceUs)); }
-}
+        private void add(ByLink budgets, long sinceUs) {
+            if (rooms.isEmpty() || !rooms.getLast().budgets.equals(budgets)) {
+                rooms.add(new Room(budgets, sinceUs));
+            }
+        }
     }
 
     /** All that decides whether a viewer still has its room. */
-    private record Need(int channel, int heldKbps, String device, int priority, int tierKbps, int link, ByLink budgets) {}
+    private record Need(
+            int channel, int heldKbps, String device, int priority, int tierKbps, int link, ByLink budgets) {}
 
     private final Map<ReplayedViewer, Wait> waits = new LinkedHashMap<>();
 
@@ -43,7 +46,7 @@ if (rooms.isEmpty() || !rooms.getLast().budgets.equals(budgets)) { rooms.add(new
     private final Map<Need, ReplayedViewer> samples = new HashMap<>();
 
     /** The budgets under which they were taken; null once they are stale. */
-private @Nullable ByLink sampled;
+    private @Nullable ByLink sampled;
 
     /**
      * Notes the tier that a viewer could have now, or 0, and returns how long it has waited.
@@ -82,7 +85,8 @@ private @Nullable ByLink sampled;
                         viewer.device(),
                         viewer.priority(),
                         wait.tierKbps,
-                        viewer.way().get(0), wait.rooms.getFirst().budgets);
+                        viewer.way().get(0),
+                        wait.rooms.getFirst().budgets);
                 if (hasRoom.computeIfAbsent(need, first -> fits(need, viewer, state))) {
                     samples.putIfAbsent(need, viewer);
                     break;
@@ -98,8 +102,7 @@ private @Nullable ByLink sampled;
     }
 
     private static boolean fits(Need need, ReplayedViewer viewer, PassedOver state) {
-        return state.under(need.budgets)
-                .fits(viewer, need.tierKbps, state.squeezeFor(viewer));
+        return state.under(need.budgets).fits(viewer, need.tierKbps, state.squeezeFor(viewer));
     }
 
     /** The viewer has another place in the ledger, and waits on. */
@@ -116,10 +119,11 @@ private @Nullable ByLink sampled;
     }
 
     void forgetBehind(int link) {
-waits.keySet().removeIf(viewer -> viewer.isBehind(link));
-sampled = null; }
+        waits.keySet().removeIf(viewer -> viewer.isBehind(link));
+        sampled = null;
+    }
 
-void clear() {
+    void clear() {
         waits.clear();
         sampled = null;
     }

@@ -48,6 +48,7 @@ public final class Branches {
 
     /** What a forwarder says that each link may carry. One that it does not name may carry nothing. */
     ByLink budgets(long uplinkKbps, Map<String, Long> linksKbps) {
-        return ByLink.of(names.size(), link -> link == UPLINK ? uplinkKbps : linksKbps.getOrDefault(names.get(link), 0L));
+        return ByLink.of(
+                names.size(), link -> link == UPLINK ? uplinkKbps : linksKbps.getOrDefault(names.get(link), 0L));
     }
 }

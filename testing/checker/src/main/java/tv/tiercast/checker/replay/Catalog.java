@@ -1,11 +1,11 @@
 package tv.tiercast.checker.replay;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ public final class Catalog {
     private final Map<String, Int2ObjectMap<PlayableTiers>> menus = new HashMap<>();
     private final Long2IntOpenHashMap charges = new Long2IntOpenHashMap(0);
     private final LongSet reserved = new LongOpenHashSet(0);
-private int highestKbps;
+    private int highestKbps;
     private long reservedKbps;
 
     private final SiteTiers tiers;

@@ -76,7 +76,10 @@ final class ChainFeed {
         commits.expectOpening(snapshot.getVersion());
         log.forEach(this::carry);
         takeFallback();
-        if (site.isInGap() && site.links().stream().anyMatch(link -> mayHaveCutUnseen(link, commits.budgetsAfter(decision).kbps(link.number())))) {
+        if (site.isInGap()
+                && site.links().stream()
+                        .anyMatch(link -> mayHaveCutUnseen(
+                                link, commits.budgetsAfter(decision).kbps(link.number())))) {
             takeLowerings(snapshot);
         }
         open(decision);
@@ -94,7 +97,8 @@ final class ChainFeed {
     }
 
     /** The forwarder may have saved a cut in its last moment, which neither a watcher nor the controllers got. */
-    private boolean mayHaveCutUnseen(ReplayedLink link, long openingKbps) { return link.caps().stream()
+    private boolean mayHaveCutUnseen(ReplayedLink link, long openingKbps) {
+        return link.caps().stream()
                 .anyMatch(cap -> cap.kbps() < link.assignedKbps()
                         && cap.kbps() != openingKbps // the opening is judged by that one itself
                         && cap.fromUs() <= commits.acceptedUs()

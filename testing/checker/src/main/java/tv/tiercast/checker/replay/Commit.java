@@ -91,9 +91,11 @@ public record Commit(
         }
     }
 
-    public long budgetKbps() { return budgets.kbps(Branches.UPLINK); }
+    public long budgetKbps() {
+        return budgets.kbps(Branches.UPLINK);
+    }
 
-/** The tier that the viewer had when this was planned. */
+    /** The tier that the viewer had when this was planned. */
     public int presentKbps(Placement move) {
         return kind == Kind.OPENING ? move.leastKbps() : move.from.kbps();
     }

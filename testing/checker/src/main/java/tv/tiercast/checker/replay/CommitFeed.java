@@ -42,7 +42,7 @@ final class CommitFeed {
     CommitFeed(ReplayedSite site, List<PromiseRule> rules) {
         this.site = site;
         this.rules = rules;
-this.budgets = site.table().budgets();
+        this.budgets = site.table().budgets();
     }
 
     /** Call before the table changes. */
@@ -76,9 +76,11 @@ this.budgets = site.table().budgets();
         openingVersion = opening;
     }
 
-    ByLink budgetsAfter(Decision decision) { return site.branches().budgets(decision.getBudgetKbps(), decision.getLinkBudgetKbpsMap()); }
+    ByLink budgetsAfter(Decision decision) {
+        return site.branches().budgets(decision.getBudgetKbps(), decision.getLinkBudgetKbpsMap());
+    }
 
-boolean isHidden() {
+    boolean isHidden() {
         return hidden;
     }
 
@@ -229,7 +231,9 @@ boolean isHidden() {
     private void commit(Kind kind, List<Placement> placements, List<Refused> refusals, List<Refused> forGroups) {
         Commit commit = new Commit(
                 kind,
-                version, budgets, catalog(),
+                version,
+                budgets,
+                catalog(),
                 decidedAfterUs,
                 acceptedUs,
                 version < openingVersion,

@@ -34,7 +34,7 @@ public final class Declarations {
     private long uplinkKbps;
 
     void allow(long uplinkKbps, double tvShare) {
-long baseKbps = (long) Math.ceil(uplinkKbps * tvShare);
+        long baseKbps = (long) Math.ceil(uplinkKbps * tvShare);
         this.baseKbps = Math.max(this.baseKbps, baseKbps);
         leastBaseKbps = Math.min(leastBaseKbps, baseKbps - 1); // it was rounded up
         this.uplinkKbps = Math.max(this.uplinkKbps, uplinkKbps);

@@ -1,10 +1,10 @@
 package tv.tiercast.checker.replay;
 
-import tv.tiercast.protocol.forwarder.Delivery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 
 /** A site's uplink, or a link below it: what has limited its budget so far, and what the table puts on it. */
@@ -43,9 +43,11 @@ public final class ReplayedLink {
         return table.budgets().kbps(number);
     }
 
-    public long budgetKbpsIn(Delivery delivery) { return name.isEmpty() ? delivery.getBudgetKbps() : delivery.getLinkBudgetKbpsOrDefault(name, 0); }
+    public long budgetKbpsIn(Delivery delivery) {
+        return name.isEmpty() ? delivery.getBudgetKbps() : delivery.getLinkBudgetKbpsOrDefault(name, 0);
+    }
 
-/** What the table charges it for the groups of the viewers behind it, each once. */
+    /** What the table charges it for the groups of the viewers behind it, each once. */
     public long assignedKbps() {
         return table.assignedKbps(number, table.tiers());
     }
@@ -72,7 +74,8 @@ public final class ReplayedLink {
 
     /** Whether anything held its budget to this figure, or a lower one, at some time between these. */
     public boolean wasCappedAt(long kbps, long fromUs, long untilUs) {
-        return caps().stream().anyMatch(cap -> cap.kbps() <= kbps && cap.fromUs() <= untilUs && cap.untilUs() >= fromUs);
+        return caps().stream()
+                .anyMatch(cap -> cap.kbps() <= kbps && cap.fromUs() <= untilUs && cap.untilUs() >= fromUs);
     }
 
     /** Whether the forwarder has given this very figure as what it infers from loss. */

@@ -1,6 +1,5 @@
 package tv.tiercast.checker.replay;
 
-import java.util.function.ToLongFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,17 +52,17 @@ public final class ReplayedSite {
     private final Outages outages;
     private final Findings findings;
     private final ReplayedTable table;
-private final Branches branches;
-private final List<ReplayedLink> links = new ArrayList<>(1);
+    private final Branches branches;
+    private final List<ReplayedLink> links = new ArrayList<>(1);
     private final List<Gap> gaps = new ArrayList<>();
     private long gapSinceUs = Long.MIN_VALUE / 2;
     private boolean inGap = true;
     private boolean doubted = true;
     private boolean mayBeRefilled;
     private long seenUntilUs = Long.MIN_VALUE / 2;
-    
+
     private final NavigableSet<Long> fallbacksUs = new TreeSet<>();
-    
+
     private final List<OwnCatalog> ownCatalogs = new ArrayList<>(1);
 
     ReplayedSite(int id, RunFacts run, UnreadSpans unread, Findings findings) {
@@ -71,8 +71,9 @@ private final List<ReplayedLink> links = new ArrayList<>(1);
         this.outages = run.outages(id);
         this.findings = findings;
         this.branches = run.branches(id);
- this.table = new ReplayedTable(unread, branches);
- branches.names().forEach(name -> links.add(new ReplayedLink(links.size(), name, run.declarations(id, name), table)));
+        this.table = new ReplayedTable(unread, branches);
+        branches.names()
+                .forEach(name -> links.add(new ReplayedLink(links.size(), name, run.declarations(id, name), table)));
     }
 
     public int id() {
@@ -134,13 +135,21 @@ private final List<ReplayedLink> links = new ArrayList<>(1);
     }
 
     /** The uplink, and then those below it. */
- public List<ReplayedLink> links() { return links; }
+    public List<ReplayedLink> links() {
+        return links;
+    }
 
- public ReplayedLink uplink() { return links.get(Branches.UPLINK); }
+    public ReplayedLink uplink() {
+        return links.get(Branches.UPLINK);
+    }
 
- public ByLink byLink(ToLongFunction<ReplayedLink> kbps) { return ByLink.of(links.size(), link -> kbps.applyAsLong(links.get(link))); }
+    public ByLink byLink(ToLongFunction<ReplayedLink> kbps) {
+        return ByLink.of(links.size(), link -> kbps.applyAsLong(links.get(link)));
+    }
 
- Branches branches() { return branches; }
+    Branches branches() {
+        return branches;
+    }
 
     /** Between the site and the controllers. */
     public long roundTripUs() {

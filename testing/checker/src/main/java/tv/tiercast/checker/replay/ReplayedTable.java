@@ -1,8 +1,7 @@
 package tv.tiercast.checker.replay;
 
 import static tv.tiercast.checker.replay.Branches.UPLINK;
-import java.util.stream.Stream;
-import java.util.Map;
+
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -10,6 +9,8 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.ledger.ReservedTier;
 import tv.tiercast.protocol.ledger.SiteTiers;
@@ -21,10 +22,9 @@ public final class ReplayedTable {
     private final List<ReplayedViewer> viewers = new ArrayList<>();
     private final Branches branches;
 
-// By link.
-private final Load[] assigned;
-private final Load[] withHandoffs;
-
+    // By link.
+    private final Load[] assigned;
+    private final Load[] withHandoffs;
 
     private long version;
     private long fallbackNumber;
@@ -36,11 +36,12 @@ private final Load[] withHandoffs;
     private SiteTiers tiers = SiteTiers.getDefaultInstance();
     private final UnreadSpans unread;
 
-    ReplayedTable(UnreadSpans unread, Branches branches) { this.unread = unread;
-this.branches = branches;
-this.budgets = branches.budgets(0, Map.of());
-this.assigned = Stream.generate(Load::new).limit(budgets.links()).toArray(Load[]::new);
-this.withHandoffs = Stream.generate(Load::new).limit(budgets.links()).toArray(Load[]::new);
+    ReplayedTable(UnreadSpans unread, Branches branches) {
+        this.unread = unread;
+        this.branches = branches;
+        this.budgets = branches.budgets(0, Map.of());
+        this.assigned = Stream.generate(Load::new).limit(budgets.links()).toArray(Load[]::new);
+        this.withHandoffs = Stream.generate(Load::new).limit(budgets.links()).toArray(Load[]::new);
     }
 
     /** Everyone ever seen at the site, members or not. */
@@ -79,11 +80,16 @@ this.withHandoffs = Stream.generate(Load::new).limit(budgets.links()).toArray(Lo
     }
 
     public long budgetKbps() {
-        return budgets.kbps(UPLINK); }
+        return budgets.kbps(UPLINK);
+    }
 
-public ByLink budgets() { return budgets; }
+    public ByLink budgets() {
+        return budgets;
+    }
 
-SiteTiers tiers() { return tiers; }
+    SiteTiers tiers() {
+        return tiers;
+    }
 
     /** What the table charges for the groups that viewers are assigned to or that are reserved, each once. */
     public long assignedKbps() {
@@ -91,9 +97,10 @@ SiteTiers tiers() { return tiers; }
     }
 
     public long assignedKbps(int link, SiteTiers charged) {
- long kbps = assigned[link].kbps + reservedBesideKbps(link, assigned[link]);
- for (TierCharge charge : charged.getChargesList()) {
- kbps += assigned[link].has(charge.getChannel(), charge.getKbps()) || reservedOn(link).stream()
+        long kbps = assigned[link].kbps + reservedBesideKbps(link, assigned[link]);
+        for (TierCharge charge : charged.getChargesList()) {
+            kbps += assigned[link].has(charge.getChannel(), charge.getKbps())
+                            || reservedOn(link).stream()
                                     .anyMatch(tier -> tier.getChannel() == charge.getChannel()
                                             && tier.getKbps() == charge.getKbps())
                     ? charge.getChargedKbps() - charge.getKbps()
@@ -104,16 +111,25 @@ SiteTiers tiers() { return tiers; }
 
     /** The declared rates of those groups, and of any that only handoffs keep open. */
     public long loadKbps() {
-        return loadKbps(UPLINK); }
+        return loadKbps(UPLINK);
+    }
 
-public long loadKbps(int link) { return withHandoffs[link].kbps; }
+    public long loadKbps(int link) {
+        return withHandoffs[link].kbps;
+    }
 
     /** The rates of the reserved groups that nobody receives. */
-    public long idleKbps(int link) { return reservedBesideKbps(link, withHandoffs[link]); }
+    public long idleKbps(int link) {
+        return reservedBesideKbps(link, withHandoffs[link]);
+    }
 
-private List<ReservedTier> reservedOn(int link) { return link == UPLINK ? tiers.getReservedList() : List.of(); }
+    private List<ReservedTier> reservedOn(int link) {
+        return link == UPLINK ? tiers.getReservedList() : List.of();
+    }
 
-private long reservedBesideKbps(int link, Load load) { long kbps = 0; for (ReservedTier tier : reservedOn(link)) {
+    private long reservedBesideKbps(int link, Load load) {
+        long kbps = 0;
+        for (ReservedTier tier : reservedOn(link)) {
             kbps += load.has(tier.getChannel(), tier.getKbps()) ? 0 : tier.getKbps();
         }
         return kbps;
@@ -178,9 +194,10 @@ private long reservedBesideKbps(int link, Load load) { long kbps = 0; for (Reser
     private void count(ReplayedViewer viewer, int members) {
         Place place = viewer.place();
         for (int link : viewer.way()) {
-assigned[link].add(place.channel(), place.kbps(), members);
-withHandoffs[link].add(place.channel(), place.kbps(), members);
-withHandoffs[link].add(place.channel(), viewer.handoffKbps(), members); }
+            assigned[link].add(place.channel(), place.kbps(), members);
+            withHandoffs[link].add(place.channel(), place.kbps(), members);
+            withHandoffs[link].add(place.channel(), viewer.handoffKbps(), members);
+        }
     }
 
     private static final class Load {

@@ -24,7 +24,7 @@ public final class ReplayedViewer {
     private Place requested = Place.NOWHERE;
     private long memberSinceUs;
     private String device = "";
-private List<Integer> way = Branches.ONLY_THE_UPLINK;
+    private List<Integer> way = Branches.ONLY_THE_UPLINK;
     private int priority;
     private int handoffKbps;
     private boolean unsentRequest;
@@ -51,13 +51,19 @@ private List<Integer> way = Branches.ONLY_THE_UPLINK;
     }
 
     /** The links that it is behind, from its own up to the uplink. */
- public List<Integer> way() { return way; }
+    public List<Integer> way() {
+        return way;
+    }
 
- public boolean isBehind(int link) { return link == Branches.UPLINK || way.contains(link); }
+    public boolean isBehind(int link) {
+        return link == Branches.UPLINK || way.contains(link);
+    }
 
- void setWay(List<Integer> links) { way = links; }
+    void setWay(List<Integer> links) {
+        way = links;
+    }
 
- /** What the forwarder delivers now. */
+    /** What the forwarder delivers now. */
     public Place place() {
         return place;
     }

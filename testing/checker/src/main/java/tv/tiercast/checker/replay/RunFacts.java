@@ -1,12 +1,12 @@
 package tv.tiercast.checker.replay;
 
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.Fault;
@@ -25,7 +25,7 @@ public final class RunFacts {
     private final History history;
     private final Catalog catalog;
     private final Map<Integer, Branches> branches = new TreeMap<>();
-private final Map<Integer, Map<String, Declarations>> declarations = new HashMap<>();
+    private final Map<Integer, Map<String, Declarations>> declarations = new HashMap<>();
     private final Map<Integer, Outages> outages = new HashMap<>();
     private final Map<Integer, StoredLog> logs = new HashMap<>();
     private final Map<Integer, RunEvent> ledgers = new HashMap<>();
@@ -40,8 +40,10 @@ private final Map<Integer, Map<String, Declarations>> declarations = new HashMap
         byVersion.put(1L, catalog);
         for (SiteConfig site : history.header().getNetwork().getSitesList()) {
             Branches tree = new Branches(site.getLinksList());
- branches.put(site.getId(), tree);
- declarations.put(site.getId(), tree.names().stream().collect(Collectors.toMap(link -> link, link -> new Declarations())));
+            branches.put(site.getId(), tree);
+            declarations.put(
+                    site.getId(),
+                    tree.names().stream().collect(Collectors.toMap(link -> link, link -> new Declarations())));
             // A site's own record goes to the controllers before it comes back.
             outages.put(site.getId(), new Outages(roundTripUs() / 2));
             logs.put(site.getId(), new StoredLog());
@@ -52,10 +54,15 @@ private final Map<Integer, Map<String, Declarations>> declarations = new HashMap
         for (RunEvent event : history.runEvents()) {
             switch (event.getBodyCase()) {
                 case DECLARATION_SENT ->
-                    declarations(event.getDeclarationSent().getSite(), event.getDeclarationSent().getLink())
+                    declarations(
+                                    event.getDeclarationSent().getSite(),
+                                    event.getDeclarationSent().getLink())
                             .onSent(event.getDeclarationSent(), event.getAtUs());
                 case DECLARATION_ANSWERED ->
-                    declarations.getOrDefault(event.getDeclarationAnswered().getSite(), Map.of()).values().forEach(link -> link.onAnswered(event.getDeclarationAnswered(), event.getAtUs()));
+                    declarations
+                            .getOrDefault(event.getDeclarationAnswered().getSite(), Map.of())
+                            .values()
+                            .forEach(link -> link.onAnswered(event.getDeclarationAnswered(), event.getAtUs()));
                 case LEDGER -> ledgers.put(event.getLedger().getSite(), event);
                 case STORED -> log(event.getStored().getSite()).add(event.getStored(), event.getAtUs());
                 case LEDGER_SAMPLE -> log(event.getLedgerSample().getSite()).add(event.getLedgerSample());
@@ -105,12 +112,12 @@ private final Map<Integer, Map<String, Declarations>> declarations = new HashMap
     }
 
     Branches branches(int site) {
- return branches.getOrDefault(site, new Branches(List.of()));
- }
+        return branches.getOrDefault(site, new Branches(List.of()));
+    }
 
- Declarations declarations(int site, String link) {
- return declarations.getOrDefault(site, Map.of()).getOrDefault(link, new Declarations());
- }
+    Declarations declarations(int site, String link) {
+        return declarations.getOrDefault(site, Map.of()).getOrDefault(link, new Declarations());
+    }
 
     public Outages outages(int site) {
         return outages.getOrDefault(site, new Outages(0));
@@ -147,7 +154,9 @@ private final Map<Integer, Map<String, Declarations>> declarations = new HashMap
     private void allowBases(NetworkConfig network) {
         for (SiteConfig site : network.getSitesList()) {
             declarations(site.getId(), "").allow(site.getUplinkKbps(), site.getTvShare());
- site.getLinksList().forEach(link -> declarations(site.getId(), link.getName()).allow(link.getKbps(), link.getTvShare()));
+            site.getLinksList()
+                    .forEach(link ->
+                            declarations(site.getId(), link.getName()).allow(link.getKbps(), link.getTvShare()));
         }
     }
 

@@ -1,10 +1,10 @@
 package tv.tiercast.checker.replay;
 
-import tv.tiercast.checker.history.BranchReading;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import tv.tiercast.checker.history.BranchReading;
 import tv.tiercast.checker.history.RequestSent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.protocol.viewer.Answer;
@@ -64,14 +64,22 @@ public final class SiteReplay {
                 site.setInferred(event.getInferred(), sentUs);
             }
             case BRANCH -> {
- BranchReading reading = event.getBranch();
- site.links().stream().filter(link -> link.isNamed(reading.getLink())).forEach(link -> link.setReading(
- reading.hasKbps() ? reading.getKbps() : Long.MAX_VALUE, reading.getDueUs(), Math.max(atUs, reading.getDueUs())));
- }
- case UPLINK -> site.uplink().setReading(
-                        event.getUplink().hasReadingKbps() ? event.getUplink().getReadingKbps() : Long.MAX_VALUE,
-                        event.getUplink().getDueUs(),
-                        Math.max(atUs, event.getUplink().getDueUs()));
+                BranchReading reading = event.getBranch();
+                site.links().stream()
+                        .filter(link -> link.isNamed(reading.getLink()))
+                        .forEach(link -> link.setReading(
+                                reading.hasKbps() ? reading.getKbps() : Long.MAX_VALUE,
+                                reading.getDueUs(),
+                                Math.max(atUs, reading.getDueUs())));
+            }
+            case UPLINK ->
+                site.uplink()
+                        .setReading(
+                                event.getUplink().hasReadingKbps()
+                                        ? event.getUplink().getReadingKbps()
+                                        : Long.MAX_VALUE,
+                                event.getUplink().getDueUs(),
+                                Math.max(atUs, event.getUplink().getDueUs()));
             default -> {}
         }
     }
@@ -88,7 +96,7 @@ public final class SiteReplay {
         viewer.describe(sent.getDevice(), sent.getPriorityValue());
         String port = viewer.lines().isEmpty() ? sent.getPort() : "";
         if (!port.isEmpty()) {
-viewer.setWay(site.branches().wayOf(port));
+            viewer.setWay(site.branches().wayOf(port));
             viewer.share(lines.computeIfAbsent(port, name -> new LineMates(site, name, true)));
         }
         for (int end = port.length(); end > 0; end = port.lastIndexOf('/', end - 1)) {

@@ -1,16 +1,16 @@
 package tv.tiercast.checker.rules;
 
-import tv.tiercast.checker.replay.Branches;
-import tv.tiercast.checker.replay.ReplayedLink;
 import static tv.tiercast.checker.replay.Promise.BUDGET;
 import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.replay.Branches;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedLink;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedTable;
 import tv.tiercast.protocol.forwarder.Counters;
@@ -21,15 +21,16 @@ final class BudgetRule implements PromiseRule {
     private static final long KBPS_MICROS_PER_BYTE = 8_000;
 
     private final ReplayedSite site;
-private final ReplayedLink link;
+    private final ReplayedLink link;
     private final CarriedLimit carried;
     private final ReplayedTable table;
     private @Nullable Counters lastCounters;
     private long mostSinceCountersKbps;
     private long reportedVersion = -1;
 
-    BudgetRule(ReplayedSite site, ReplayedLink link) { this.site = site;
-this.link = link;
+    BudgetRule(ReplayedSite site, ReplayedLink link) {
+        this.site = site;
+        this.link = link;
         this.carried = new CarriedLimit(site, link);
         this.table = site.table();
     }
@@ -65,9 +66,9 @@ this.link = link;
     @Override
     public void onCounters(Counters counters, long atUs) {
         if (!isUplink()) {
-return; // a forwarder counts no other link
-}
-site.judge(Check.COUNTERS);
+            return; // a forwarder counts no other link
+        }
+        site.judge(Check.COUNTERS);
         if (counters.getLoadKbps() != table.loadKbps()) {
             report(
                     atUs,
@@ -105,7 +106,7 @@ site.judge(Check.COUNTERS);
         site.judge(Check.SAVED_BUDGET);
         long mostKbps = link.declarations().mostInForceKbps(atUs - SLACK_US, atUs + SLACK_US);
         long foundKbps = link.budgetKbpsIn(found);
-if (foundKbps > mostKbps) {
+        if (foundKbps > mostKbps) {
             report(
                     atUs,
                     "its forwarder came back under a budget of " + foundKbps
@@ -113,9 +114,11 @@ if (foundKbps > mostKbps) {
         }
     }
 
-    private boolean isUplink() { return link.number() == Branches.UPLINK; }
+    private boolean isUplink() {
+        return link.number() == Branches.UPLINK;
+    }
 
-private void checkDeclarations(long atUs) {
+    private void checkDeclarations(long atUs) {
         requireAtMost(
                 link.declarations().mostInForceKbps(atUs - SLACK_US, atUs + SLACK_US),
                 atUs,

@@ -1,10 +1,10 @@
 package tv.tiercast.checker.rules;
 
-import tv.tiercast.checker.replay.ReplayedLink;
 import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
 import tv.tiercast.checker.replay.PlannedCut;
+import tv.tiercast.checker.replay.ReplayedLink;
 import tv.tiercast.checker.replay.ReplayedSite;
 
 /**
@@ -19,13 +19,14 @@ final class CarriedLimit {
     private static final long NEWS_US = 500_000;
 
     private final ReplayedSite site;
-private final ReplayedLink link;
+    private final ReplayedLink link;
     private long budgetKbps;
     private long standingKbps;
     private long standsUntilUs = Long.MIN_VALUE;
 
-    CarriedLimit(ReplayedSite site, ReplayedLink link) { this.site = site;
-this.link = link;
+    CarriedLimit(ReplayedSite site, ReplayedLink link) {
+        this.site = site;
+        this.link = link;
     }
 
     /** Ask at every step. */

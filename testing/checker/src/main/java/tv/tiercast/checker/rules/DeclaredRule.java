@@ -1,16 +1,16 @@
 package tv.tiercast.checker.rules;
 
-import tv.tiercast.checker.replay.ByLink;
-import tv.tiercast.checker.replay.ReplayedLink;
 import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
 import tv.tiercast.checker.history.FaultSpan;
+import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedLink;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedTable;
 import tv.tiercast.protocol.forwarder.Counters;
@@ -24,14 +24,15 @@ final class DeclaredRule implements PromiseRule {
     private static final long READING_US = 1_000_000;
 
     private final ReplayedSite site;
-private final ReplayedLink link;
+    private final ReplayedLink link;
     private long decidedAfterUs = Long.MIN_VALUE / 2;
     private long reportedKbps = -1;
     private ByLink assigned;
 
-    DeclaredRule(ReplayedSite site, ReplayedLink link) { this.site = site;
-this.link = link;
-this.assigned = site.byLink(ReplayedLink::assignedKbps);
+    DeclaredRule(ReplayedSite site, ReplayedLink link) {
+        this.site = site;
+        this.link = link;
+        this.assigned = site.byLink(ReplayedLink::assignedKbps);
     }
 
     @Override
@@ -43,11 +44,13 @@ this.assigned = site.byLink(ReplayedLink::assignedKbps);
     public void onStep(DeliveryStep step) {
         ReplayedTable table = site.table();
         boolean rose = link.assignedKbps() > assigned.kbps(link.number());
-if (!step.afterGap() && rose) {
+        if (!step.afterGap() && rose) {
             checkReading(step);
         }
         boolean cuts = step.cutEarly()
-                || (table.budgets().isAnywhereBelow(assigned) && !rose && step.moves().stream().allMatch(move -> move.staysOnChannel() && !move.isUp()));
+                || (table.budgets().isAnywhereBelow(assigned)
+                        && !rose
+                        && step.moves().stream().allMatch(move -> move.staysOnChannel() && !move.isUp()));
         assigned = site.byLink(ReplayedLink::assignedKbps);
         if (step.afterGap() || cuts || table.version() == step.versionBefore()) {
             return;

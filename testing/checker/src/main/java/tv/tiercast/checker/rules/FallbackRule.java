@@ -1,19 +1,19 @@
 package tv.tiercast.checker.rules;
 
-import java.util.List;
-import tv.tiercast.checker.replay.ByLink;
-import tv.tiercast.checker.replay.ReplayedLink;
 import static tv.tiercast.checker.replay.Promise.CUT_OFF;
 import static tv.tiercast.checker.replay.Promise.DURABLE;
 import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
+import java.util.List;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedLink;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedTable;
 
@@ -34,7 +34,7 @@ final class FallbackRule implements PromiseRule {
     FallbackRule(ReplayedSite site) {
         this.site = site;
         this.table = site.table();
-this.assigned = site.byLink(ReplayedLink::assignedKbps);
+        this.assigned = site.byLink(ReplayedLink::assignedKbps);
     }
 
     @Override
@@ -93,12 +93,21 @@ this.assigned = site.byLink(ReplayedLink::assignedKbps);
 
     private void checkCause(long madeAfterUs, DeliveryStep step) {
         long sinceUs = site.outages().decidedAfterUs(madeAfterUs, step.acceptedUs());
-        List<ReplayedLink> cut = site.links().stream().filter(link -> link.budgetKbps() < assigned.kbps(link.number())).toList();
-for (ReplayedLink link : cut.isEmpty() ? List.of(site.uplink()) : cut) {
-if (!link.wasCappedAt(link.budgetKbps(), sinceUs, step.acceptedUs() + SLACK_US)) {
-site.report(DURABLE, null, step.atUs(), link.heading() + "it fell back to " + link.budgetKbps() + " kbit/s, which no link reading or declaration called for");
-return; } }
-if (!step.afterGap() && cut.isEmpty()) {
+        List<ReplayedLink> cut = site.links().stream()
+                .filter(link -> link.budgetKbps() < assigned.kbps(link.number()))
+                .toList();
+        for (ReplayedLink link : cut.isEmpty() ? List.of(site.uplink()) : cut) {
+            if (!link.wasCappedAt(link.budgetKbps(), sinceUs, step.acceptedUs() + SLACK_US)) {
+                site.report(
+                        DURABLE,
+                        null,
+                        step.atUs(),
+                        link.heading() + "it fell back to " + link.budgetKbps()
+                                + " kbit/s, which no link reading or declaration called for");
+                return;
+            }
+        }
+        if (!step.afterGap() && cut.isEmpty()) {
             site.report(
                     DURABLE,
                     null,

@@ -1,6 +1,5 @@
 package tv.tiercast.checker.rules;
 
-import tv.tiercast.checker.replay.ReplayedViewer;
 import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.checker.replay.ReplayedViewer;
 import tv.tiercast.protocol.config.ChannelRule;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.FavouredChannel;
@@ -67,7 +67,9 @@ final class FavourRule implements PromiseRule {
         if (catalog != null && catalog.reservedKbps() > 0 && commit.kind().isOneRecord()) {
             commit.placements().stream()
                     .filter(move -> move.to().isParked()
-                            && !move.from().isParked() && hasNoNarrowerLink(move.viewer(), commit) && hasOneLowestTier(move.to().channel(), catalog))
+                            && !move.from().isParked()
+                            && hasNoNarrowerLink(move.viewer(), commit)
+                            && hasOneLowestTier(move.to().channel(), catalog))
                     .findFirst()
                     .ifPresent(move -> report(
                             Promise.NEVER_DROPPED,
@@ -177,10 +179,11 @@ final class FavourRule implements PromiseRule {
     }
 
     /** A reserved tier takes no room below the uplink. */
-private static boolean hasNoNarrowerLink(ReplayedViewer viewer, Commit commit) {
-return viewer.way().stream().allMatch(link -> commit.budgets().kbps(link) >= commit.budgetKbps()); }
+    private static boolean hasNoNarrowerLink(ReplayedViewer viewer, Commit commit) {
+        return viewer.way().stream().allMatch(link -> commit.budgets().kbps(link) >= commit.budgetKbps());
+    }
 
-/** Otherwise a device that cannot play it, or {@code max_groups}, may be what parks a viewer. */
+    /** Otherwise a device that cannot play it, or {@code max_groups}, may be what parks a viewer. */
     private static boolean hasOneLowestTier(int channel, Catalog catalog) {
         List<Integer> lowest = lowestRates(channel, catalog);
         return lowest.size() == 1 && lowest.get(0) != 0;

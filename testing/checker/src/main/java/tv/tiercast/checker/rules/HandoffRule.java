@@ -1,11 +1,10 @@
 package tv.tiercast.checker.rules;
 
-import java.util.List;
-import tv.tiercast.checker.replay.ReplayedLink;
 import static tv.tiercast.checker.replay.Promise.HANDOFF;
 
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import tv.tiercast.checker.history.Fault;
@@ -13,8 +12,8 @@ import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedLink;
 import tv.tiercast.checker.replay.ReplayedSite;
-import tv.tiercast.checker.replay.ReplayedTable;
 import tv.tiercast.checker.replay.ReplayedViewer;
 import tv.tiercast.protocol.forwarder.Counters;
 
@@ -28,7 +27,8 @@ final class HandoffRule implements PromiseRule {
 
     HandoffRule(ReplayedSite site) {
         this.site = site;
-        this.carried = site.links().stream().map(link -> new CarriedLimit(site, link)).toList();
+        this.carried =
+                site.links().stream().map(link -> new CarriedLimit(site, link)).toList();
     }
 
     @Override
@@ -69,14 +69,24 @@ final class HandoffRule implements PromiseRule {
         }
         reportOverdue(step.atUs(), fromUs -> step.atUs() - fromUs);
         site.links().forEach(link -> checkLoad(link, step.atUs()));
-}
+    }
 
-private void checkLoad(ReplayedLink link, long atUs) {
-int number = link.number();
-long loadKbps = site.table().loadKbps(number);
-if (loadKbps + site.table().idleKbps(number) > carried.get(number).kbpsAt(atUs) && link.assignedKbps() <= link.budgetKbps()) {
-site.report(HANDOFF, sinceUs.keySet().stream().filter(viewer -> viewer.isBehind(number)).findFirst().orElse(null), atUs,
-link.heading() + "handoffs raise the load to " + loadKbps + " kbit/s, over a budget of " + link.budgetKbps()); } }
+    private void checkLoad(ReplayedLink link, long atUs) {
+        int number = link.number();
+        long loadKbps = site.table().loadKbps(number);
+        if (loadKbps + site.table().idleKbps(number) > carried.get(number).kbpsAt(atUs)
+                && link.assignedKbps() <= link.budgetKbps()) {
+            site.report(
+                    HANDOFF,
+                    sinceUs.keySet().stream()
+                            .filter(viewer -> viewer.isBehind(number))
+                            .findFirst()
+                            .orElse(null),
+                    atUs,
+                    link.heading() + "handoffs raise the load to " + loadKbps + " kbit/s, over a budget of "
+                            + link.budgetKbps());
+        }
+    }
 
     @Override
     public void onGap(long atUs) {

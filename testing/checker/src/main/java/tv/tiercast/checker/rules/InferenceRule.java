@@ -59,7 +59,9 @@ final class InferenceRule implements PromiseRule {
         }
         follow(path, step.atUs());
         long budgetKbps = site.table().budgetKbps();
-        if ((step.cutEarly() || step.fellBack()) && !step.afterGap() && site.uplink().wasInferred(budgetKbps)) {
+        if ((step.cutEarly() || step.fellBack())
+                && !step.afterGap()
+                && site.uplink().wasInferred(budgetKbps)) {
             site.judge(Check.INFERRED_READING);
             needLoss("it cut early to an inferred " + budgetKbps, step.acceptedUs(), step.atUs());
         }

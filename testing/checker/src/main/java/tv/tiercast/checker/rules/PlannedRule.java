@@ -1,6 +1,5 @@
 package tv.tiercast.checker.rules;
 
-import tv.tiercast.checker.replay.ReplayedLink;
 import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
@@ -10,16 +9,18 @@ import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.PlannedCut;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedLink;
 import tv.tiercast.checker.replay.ReplayedSite;
 
 /** A planned budget is fitted by its start wherever nothing is failing, and no fault has it bind before its time. */
 final class PlannedRule implements PromiseRule {
     private final ReplayedSite site;
-private final ReplayedLink link;
+    private final ReplayedLink link;
     private final List<PlannedCut> unreported;
 
-    PlannedRule(ReplayedSite site, ReplayedLink link) { this.site = site;
-this.link = link;
+    PlannedRule(ReplayedSite site, ReplayedLink link) {
+        this.site = site;
+        this.link = link;
         this.unreported = new ArrayList<>(link.declarations().planned().toList());
     }
 
@@ -50,8 +51,9 @@ this.link = link;
                     Promise.BUDGET,
                     null,
                     atUs,
-                    link.heading() + "its budget is " + budgetKbps + " kbit/s, " + Math.abs(atUs - cut.startUs()) / 1_000
-                            + (early ? " ms before" : " ms after") + " the start of a planned " + cut.kbps());
+                    link.heading() + "its budget is " + budgetKbps + " kbit/s, "
+                            + Math.abs(atUs - cut.startUs()) / 1_000 + (early ? " ms before" : " ms after")
+                            + " the start of a planned " + cut.kbps());
         }
         return early || late;
     }

@@ -1,7 +1,7 @@
 package tv.tiercast.checker.rules;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import tv.tiercast.checker.priority.PriorityRule;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
@@ -11,8 +11,10 @@ public final class Rules {
     private Rules() {}
 
     public static List<PromiseRule> of(ReplayedSite site) {
-        Stream<PromiseRule> ofLinks = site.links().stream().flatMap(link -> Stream.of(new BudgetRule(site, link), new PlannedRule(site, link), new DeclaredRule(site, link)));
-Stream<PromiseRule> ofSite = Stream.of(
+        Stream<PromiseRule> ofLinks = site.links().stream()
+                .flatMap(link -> Stream.of(
+                        new BudgetRule(site, link), new PlannedRule(site, link), new DeclaredRule(site, link)));
+        Stream<PromiseRule> ofSite = Stream.of(
                 new HandoffRule(site),
                 new NeverDroppedRule(site),
                 new EntitlementRule(site),
@@ -30,6 +32,8 @@ Stream<PromiseRule> ofSite = Stream.of(
                 new StorageRule(site),
                 new SampleRule(site),
                 new OpeningRule(site));
-return Stream.of(Stream.<PromiseRule>of(new DurableRule(site)), ofLinks, ofSite).flatMap(rules -> rules).toList();
+        return Stream.of(Stream.<PromiseRule>of(new DurableRule(site)), ofLinks, ofSite)
+                .flatMap(rules -> rules)
+                .toList();
     }
 }

@@ -1,6 +1,5 @@
 package tv.tiercast.checker.rules;
 
-import tv.tiercast.checker.replay.ReplayedLink;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -11,6 +10,7 @@ import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedLink;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
 import tv.tiercast.protocol.ledger.DeadTier;
@@ -92,9 +92,16 @@ final class TierRule implements PromiseRule {
     private void checkRealLoad(SiteTiers streams, long atUs) {
         site.judge(Check.CHARGED_LOAD);
         for (ReplayedLink link : site.links()) {
-long kbps = site.table().assignedKbps(link.number(), streams);
-if (kbps > link.budgetKbps()) {
-site.report(Promise.BUDGET, null, atUs, link.heading() + "its groups really bring " + kbps + " kbit/s, over a budget of " + link.budgetKbps()); } }
+            long kbps = site.table().assignedKbps(link.number(), streams);
+            if (kbps > link.budgetKbps()) {
+                site.report(
+                        Promise.BUDGET,
+                        null,
+                        atUs,
+                        link.heading() + "its groups really bring " + kbps + " kbit/s, over a budget of "
+                                + link.budgetKbps());
+            }
+        }
     }
 
     /** No scenario disables a tier. */

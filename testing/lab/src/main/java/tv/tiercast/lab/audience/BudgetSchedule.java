@@ -1,16 +1,15 @@
 package tv.tiercast.lab.audience;
 
-import tv.tiercast.lab.population.Population;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.scenario.Action.Budget.By;
 import tv.tiercast.lab.scenario.Event;
-import tv.tiercast.lab.scenario.Scenario;
 
 /** What each source says of a site's links over a scenario. Of its events that are not undone, the latest holds, or of plans the lowest. */
 public final class BudgetSchedule {
@@ -25,18 +24,31 @@ public final class BudgetSchedule {
     public record Step(long atUs, String link, By by, OptionalLong kbps) {}
 
     /** The uplink's changes, by time. */
-public static List<Step> of(List<Event> events, int site, long needKbps) { return of(events, site, "", needKbps); }
+    public static List<Step> of(List<Event> events, int site, long needKbps) {
+        return of(events, site, "", needKbps);
+    }
 
-/** Those of each link below the uplink that an event names. */
-public static List<Step> ofBranches(List<Event> events, int site, Population population) {
-return events.stream().flatMap(event -> event.action() instanceof Action.Budget budget && budget.sites().contains(site) && !budget.link().isEmpty() ? Stream.of(budget.link()) : Stream.empty())
-.distinct().flatMap(link -> of(events, site, link, population.needKbps(site, link)).stream()).toList(); }
+    /** Those of each link below the uplink that an event names. */
+    public static List<Step> ofBranches(List<Event> events, int site, Population population) {
+        return events.stream()
+                .flatMap(event -> event.action() instanceof Action.Budget budget
+                                && budget.sites().contains(site)
+                                && !budget.link().isEmpty()
+                        ? Stream.of(budget.link())
+                        : Stream.empty())
+                .distinct()
+                .flatMap(link -> of(events, site, link, population.needKbps(site, link)).stream())
+                .toList();
+    }
 
-private static List<Step> of(List<Event> events, int site, String link, long needKbps) { List<Step> steps = new ArrayList<>();
+    private static List<Step> of(List<Event> events, int site, String link, long needKbps) {
+        List<Step> steps = new ArrayList<>();
         for (By by : By.values()) {
             List<Event> own = events.stream()
                     .filter(event -> event.action() instanceof Action.Budget budget
-                            && budget.by() == by && budget.link().equals(link) && budget.sites().contains(site))
+                            && budget.by() == by
+                            && budget.link().equals(link)
+                            && budget.sites().contains(site))
                     .toList();
             OptionalLong present = OptionalLong.empty();
             for (long atUs : turningPointsUs(own)) {

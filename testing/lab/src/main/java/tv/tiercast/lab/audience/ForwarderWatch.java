@@ -9,10 +9,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -56,7 +54,7 @@ final class ForwarderWatch implements LinkHandler {
     private final NavigableMap<Long, List<ForwarderCall>> script = new TreeMap<>();
 
     /** By site and link. */
-private final Table<Integer, String, ForwarderCall> readings = TreeBasedTable.create();
+    private final Table<Integer, String, ForwarderCall> readings = TreeBasedTable.create();
     /** The last of each kind for each site, which a restarted forwarder is shown again. */
     private final Table<ForwarderCall.BodyCase, Integer, ForwarderCall> shown = TreeBasedTable.create();
 
@@ -81,8 +79,9 @@ private final Table<Integer, String, ForwarderCall> readings = TreeBasedTable.cr
 
     /** Call it before {@link #begin}. */
     void plan(int site, BudgetSchedule.Step step) {
-readings.put(site, step.link(), reading(site, step.link(), OptionalLong.empty()));
-script.computeIfAbsent(step.atUs(), any -> new ArrayList<>()).add(reading(site, step.link(), step.kbps())); }
+        readings.put(site, step.link(), reading(site, step.link(), OptionalLong.empty()));
+        script.computeIfAbsent(step.atUs(), any -> new ArrayList<>()).add(reading(site, step.link(), step.kbps()));
+    }
 
     void begin() {
         loop.execute(() -> {
@@ -166,7 +165,8 @@ script.computeIfAbsent(step.atUs(), any -> new ArrayList<>()).add(reading(site, 
                 CutStage.MEASURED.reachedBy(call.getSite());
             }
             send(due);
-            due.forEach(call -> readings.put(call.getSite(), call.getSetCapacity().getLink(), call));
+            due.forEach(
+                    call -> readings.put(call.getSite(), call.getSetCapacity().getLink(), call));
         }
         if (!script.isEmpty()) {
             // At least once a second, so that the timer follows the lab clock's drift.
@@ -191,7 +191,8 @@ script.computeIfAbsent(step.atUs(), any -> new ArrayList<>()).add(reading(site, 
         inbox.post(task, clock.nowUs(loop));
     }
 
-    private static ForwarderCall reading(int site, String link, OptionalLong kbps) { LinkCapacity.Builder capacity = LinkCapacity.newBuilder().setLink(link);
+    private static ForwarderCall reading(int site, String link, OptionalLong kbps) {
+        LinkCapacity.Builder capacity = LinkCapacity.newBuilder().setLink(link);
         kbps.ifPresent(capacity::setKbps);
         return ForwarderCall.newBuilder().setSite(site).setSetCapacity(capacity).build();
     }

@@ -1,7 +1,5 @@
 package tv.tiercast.lab.audience;
 
-import tv.tiercast.lab.scenario.Action;
-import tv.tiercast.checker.history.BranchReading;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -10,12 +8,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.history.BranchReading;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Uplink;
 import tv.tiercast.client.KnownAgents;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.lab.population.LastMileEvents;
 import tv.tiercast.lab.population.ViewerProfile;
+import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.summary.DeliveryTable;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.forwarder.Delivery;
@@ -123,22 +123,26 @@ final class SimSite {
 
     void changeUplink(BudgetSchedule.Step step, long dueUs) {
         if (!step.link().isEmpty()) {
-changeBranch(step, dueUs);
-return; }
-uplink.apply(step, dueUs);
+            changeBranch(step, dueUs);
+            return;
+        }
+        uplink.apply(step, dueUs);
         followOverload();
         recordUplink(dueUs);
         showPath();
     }
 
     /** A link below the uplink loses no packets in the lab. */
-private void changeBranch(BudgetSchedule.Step step, long dueUs) {
-if (step.by() == Action.Budget.By.LINK) {
-BranchReading.Builder reading = BranchReading.newBuilder().setLink(step.link()).setDueUs(dueUs);
-step.kbps().ifPresent(reading::setKbps);
-record(event().setBranch(reading)); } }
+    private void changeBranch(BudgetSchedule.Step step, long dueUs) {
+        if (step.by() == Action.Budget.By.LINK) {
+            BranchReading.Builder reading =
+                    BranchReading.newBuilder().setLink(step.link()).setDueUs(dueUs);
+            step.kbps().ifPresent(reading::setKbps);
+            record(event().setBranch(reading));
+        }
+    }
 
-DatagramKey keyFor(ByteString claims) {
+    DatagramKey keyFor(ByteString claims) {
         return DatagramKey.of(key.secretFor(claims));
     }
 

@@ -1,8 +1,8 @@
 package tv.tiercast.lab.audience;
 
-import com.google.common.collect.Iterables;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import com.google.common.collect.Iterables;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +39,9 @@ final class UplinkScript {
                         && budget.sites().contains(site.number))) {
             long needKbps = population.needKbps(site.number);
             needKbpsBySite.put(site.number, needKbps);
-            for (BudgetSchedule.Step step : Iterables.concat(BudgetSchedule.of(events, site.number, needKbps), BudgetSchedule.ofBranches(events, site.number, population))) {
+            for (BudgetSchedule.Step step : Iterables.concat(
+                    BudgetSchedule.of(events, site.number, needKbps),
+                    BudgetSchedule.ofBranches(events, site.number, population))) {
                 changes.add(new Change(site, step));
                 if (step.by() == Action.Budget.By.LINK) {
                     site.watch.plan(site.number, step);

@@ -63,7 +63,9 @@ public final class ComparisonTimeline {
     public long ignoredEvents() {
         return events.stream()
                 .filter(event -> event.action() instanceof Action.OnNode
-                        || event.action() instanceof Action.CutOff || (event.action() instanceof Action.Budget budget && !budget.link().isEmpty())
+                        || event.action() instanceof Action.CutOff
+                        || (event.action() instanceof Action.Budget budget
+                                && !budget.link().isEmpty())
                         || event.action() instanceof Action.UpstreamLoss
                         || event.action() instanceof Action.Renew
                         || event.action() instanceof Action.Sleep)

@@ -1,9 +1,8 @@
 package tv.tiercast.lab.conduct;
 
-import tv.tiercast.core.ledger.LinkSources;
-import com.google.common.collect.TreeBasedTable;
-import com.google.common.collect.Table;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +15,7 @@ import tv.tiercast.checker.history.DeclarationSent;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.core.ledger.LinkSources;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.lab.audience.BudgetSchedule;
 import tv.tiercast.lab.population.Population;
@@ -32,10 +32,9 @@ final class DeclarationPlayer {
 
     private final OperatorSeat seat;
     private final RunLog log;
-    
-/** By their time in the scenario, and their link. */
-private final Table<Long, String, List<SiteDeclaration>> batches = TreeBasedTable.create();
 
+    /** By their time in the scenario, and their link. */
+    private final Table<Long, String, List<SiteDeclaration>> batches = TreeBasedTable.create();
 
     private final List<Plan> plans = new ArrayList<>();
     private int unsettled;
@@ -48,7 +47,7 @@ private final Table<Long, String, List<SiteDeclaration>> batches = TreeBasedTabl
         this.log = log;
         Population population = new Population(scenario);
         List<Event> events = scenario.events();
-for (Event event : events) {
+        for (Event event : events) {
             if (event.action() instanceof Action.Budget budget && budget.by() == Action.Budget.By.PLAN) {
                 Map<Integer, Long> kbps = new TreeMap<>();
                 scenario.allSites().stream()
@@ -56,12 +55,19 @@ for (Event event : events) {
                         .forEach(site -> kbps.put(
                                 site,
                                 Math.min(
-                                        BudgetSchedule.kbpsOf(budget, budget.link().isEmpty() ? needKbps.getOrDefault(site, 0L) : population.needKbps(site, budget.link())), population.rateKbps(site, budget.link()))));
+                                        BudgetSchedule.kbpsOf(
+                                                budget,
+                                                budget.link().isEmpty()
+                                                        ? needKbps.getOrDefault(site, 0L)
+                                                        : population.needKbps(site, budget.link())),
+                                        population.rateKbps(site, budget.link()))));
                 plans.add(new Plan(event, budget.link(), kbps));
             }
         }
         scenario.allSites().stream().forEach(site -> {
-            for (BudgetSchedule.Step step : Iterables.concat(BudgetSchedule.of(events, site, needKbps.getOrDefault(site, 0L)), BudgetSchedule.ofBranches(events, site, population))) {
+            for (BudgetSchedule.Step step : Iterables.concat(
+                    BudgetSchedule.of(events, site, needKbps.getOrDefault(site, 0L)),
+                    BudgetSchedule.ofBranches(events, site, population))) {
                 if (step.by() == Action.Budget.By.OPERATOR && step.atUs() <= scenario.durationS() * 1e6) {
                     Declaration.Builder declaration = Declaration.newBuilder()
                             .setSource(LinkSources.named(SOURCE, step.link()))
@@ -69,7 +75,8 @@ for (Event event : events) {
                             // The API refuses more than the link's rate.
                             .setKbps(Math.min(step.kbps().orElse(0), population.rateKbps(site, step.link())))
                             .setWithdrawn(step.kbps().isEmpty());
-                    batches.row(step.atUs()).computeIfAbsent(step.link(), link -> new ArrayList<>())
+                    batches.row(step.atUs())
+                            .computeIfAbsent(step.link(), link -> new ArrayList<>())
                             .add(SiteDeclaration.newBuilder()
                                     .setSite(site)
                                     .setDeclaration(declaration)
@@ -81,7 +88,12 @@ for (Event event : events) {
 
     void play(long startUs) {
         unsettled = batches.size() + plans.size();
-batches.rowMap().forEach((offsetUs, byLink) -> byLink.values().forEach(batch -> log.at(startUs + offsetUs, () -> declare(batch, DeclarationSent.newBuilder().setDueUs(startUs + offsetUs)))));
+        batches.rowMap()
+                .forEach((offsetUs, byLink) -> byLink.values()
+                        .forEach(batch -> log.at(
+                                startUs + offsetUs,
+                                () -> declare(
+                                        batch, DeclarationSent.newBuilder().setDueUs(startUs + offsetUs)))));
         for (int i = 0; i < plans.size(); i++) {
             Plan plan = plans.get(i);
             String source = LinkSources.named(SOURCE + "-plan-" + i, plan.link);
@@ -113,7 +125,9 @@ batches.rowMap().forEach((offsetUs, byLink) -> byLink.values().forEach(batch -> 
             log.write(
                     sentUs,
                     RunEvent.newBuilder()
-                            .setDeclarationSent(sent.setSite(each.getSite()).setLink(LinkSources.linkOf(each.getDeclaration())).setDeclaration(each.getDeclaration())));
+                            .setDeclarationSent(sent.setSite(each.getSite())
+                                    .setLink(LinkSources.linkOf(each.getDeclaration()))
+                                    .setDeclaration(each.getDeclaration())));
         }
     }
 

@@ -156,12 +156,14 @@ public final class Population {
         int first = firstOnLine(ViewerProfile.indexOf(viewer));
         int pon = first / sites.screensPerLine() / Math.max(1, sites.linesPerPort());
         StringBuilder around = new StringBuilder();
-for (int level = 0, dealt = pon; level < sites.levels().size(); level++) {
-int branches = sites.levels().get(level).branches();
-around.append('b').append(dealt % branches).append('/');
-dealt /= branches; }
-around.append(sites.linesPerPort() == 0 ? "" : "pon" + pon + "/");
-return around.isEmpty() && sites.screensPerLine() == 1 ? "" : around + "line" + first; }
+        for (int level = 0, dealt = pon; level < sites.levels().size(); level++) {
+            int branches = sites.levels().get(level).branches();
+            around.append('b').append(dealt % branches).append('/');
+            dealt /= branches;
+        }
+        around.append(sites.linesPerPort() == 0 ? "" : "pon" + pon + "/");
+        return around.isEmpty() && sites.screensPerLine() == 1 ? "" : around + "line" + first;
+    }
 
     /** The test pictures are H.264, and a box's first slate takes the codec that is declared. The scores stay as they were. */
     private void declareClipsCodec(ChannelConfig.Builder channel) {
@@ -211,15 +213,25 @@ return around.isEmpty() && sites.screensPerLine() == 1 ? "" : around + "line" + 
     }
 
     /** Of a link below the uplink, or without a name of the uplink. */
-public long rateKbps(int site, String link) {
-return link.isEmpty() ? uplinkKbps(site) : scenario.sites().levels().get(CharMatcher.is('/').countIn(link)).kbps(); }
+    public long rateKbps(int site, String link) {
+        return link.isEmpty()
+                ? uplinkKbps(site)
+                : scenario.sites()
+                        .levels()
+                        .get(CharMatcher.is('/').countIn(link))
+                        .kbps();
+    }
 
-/** The need of those who are behind a link below the uplink. */
-public long needKbps(int site, String link) {
-List<Demand> viewers = firstAudience(site).stream().filter(viewer -> port(viewer.id()).startsWith(link + "/")).map(this::typicalDemand).toList();
-return new Optimum(viewers, lineup.maxGroups()).needKbps(); }
+    /** The need of those who are behind a link below the uplink. */
+    public long needKbps(int site, String link) {
+        List<Demand> viewers = firstAudience(site).stream()
+                .filter(viewer -> port(viewer.id()).startsWith(link + "/"))
+                .map(this::typicalDemand)
+                .toList();
+        return new Optimum(viewers, lineup.maxGroups()).needKbps();
+    }
 
-/** What a budget event makes a site's uplink. The first call for a site may take a few milliseconds. */
+    /** What a budget event makes a site's uplink. The first call for a site may take a few milliseconds. */
     public long budgetKbps(Action.Budget budget, int site) {
         return Math.round(budget.amount() * (budget.unit() == Action.Budget.Unit.MBPS ? 1000 : needKbps(site)));
     }

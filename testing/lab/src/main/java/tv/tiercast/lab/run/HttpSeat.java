@@ -1,6 +1,5 @@
 package tv.tiercast.lab.run;
 
-import tv.tiercast.core.ledger.LinkSources;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tv.tiercast.api.client.OperatorClient;
@@ -8,6 +7,7 @@ import tv.tiercast.api.model.BudgetOutcome;
 import tv.tiercast.api.model.BudgetRequest;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.core.ledger.LinkSources;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.lab.conduct.OperatorSeat;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -24,7 +24,8 @@ record HttpSeat(OperatorClient operator, OperatorClient observer) implements Ope
     public CompletableFuture<List<DeclarationOutcome>> declare(List<SiteDeclaration> declarations) {
         Declaration first = declarations.get(0).getDeclaration();
         BudgetRequest.Builder request = BudgetRequest.newBuilder()
-                .setSource(LinkSources.withoutLink(first.getSource())).setLink(LinkSources.linkOf(first))
+                .setSource(LinkSources.withoutLink(first.getSource()))
+                .setLink(LinkSources.linkOf(first))
                 .setSequence(first.getSequence())
                 .setStartsWallMs(first.getStart().getWallMs())
                 .setExpiresInS(first.getLastsMs() / 1_000);

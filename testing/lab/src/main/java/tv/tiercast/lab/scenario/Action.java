@@ -25,7 +25,7 @@ public sealed interface Action {
     }
 
     /** A link, or without a name the uplink, becomes {@code amount} Mbit/s, or that share of its need at each site. */
-record Budget(SiteSet sites, double amount, Unit unit, By by, String link) implements OnSites {
+    record Budget(SiteSet sites, double amount, Unit unit, By by, String link) implements OnSites {
         public enum Unit {
             MBPS,
             SHARE_OF_NEED

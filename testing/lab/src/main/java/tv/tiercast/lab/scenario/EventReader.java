@@ -1,6 +1,5 @@
 package tv.tiercast.lab.scenario;
 
-import tv.tiercast.protocol.config.LinkConfig;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -18,6 +17,7 @@ import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.lab.scenario.Action.Flow.Way;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.Priority;
@@ -38,12 +38,12 @@ final class EventReader {
     private final Set<Integer> channels;
     private final NetworkConfig network;
     private final Collection<String> devices;
-private final List<String> links;
+    private final List<String> links;
 
     EventReader(Scenario.Sites sites, int controllers, int agentsPerSite, NetworkConfig network) {
         this.agentsPerSite = agentsPerSite;
         this.siteCount = sites.count();
-this.links = sites.links().stream().map(LinkConfig::getName).toList();
+        this.links = sites.links().stream().map(LinkConfig::getName).toList();
         this.controllers = controllers;
         this.network = network;
         this.channels =
@@ -112,17 +112,21 @@ this.links = sites.links().stream().map(LinkConfig::getName).toList();
             throw event.error("a budget event takes either 'to_mbps' or 'to_share_of_need'");
         }
         Action.Budget.By by = choice(event, "by", Action.Budget.By.OPERATOR);
-String link = event.get("link").map(name -> linkNamed(name, by)).orElse("");
+        String link = event.get("link").map(name -> linkNamed(name, by)).orElse("");
         if (event.has("to_mbps")) {
             double mbps = event.require("to_mbps").number(0, ScenarioReader.MAX_MBPS);
             return new Action.Budget(sites(event), mbps, Action.Budget.Unit.MBPS, by, link);
         }
         double share = event.require("to_share_of_need").number(0, 100);
-        return new Action.Budget(sites(event), share, Action.Budget.Unit.SHARE_OF_NEED, by, link); }
+        return new Action.Budget(sites(event), share, Action.Budget.Unit.SHARE_OF_NEED, by, link);
+    }
 
-private String linkNamed(YamlValue name, Action.Budget.By by) {
-if (links.isEmpty() || by == Action.Budget.By.NOBODY) { throw name.error("'link' needs sites with 'branches', and cannot go with 'by: nobody'"); }
-return name.oneOf(links); }
+    private String linkNamed(YamlValue name, Action.Budget.By by) {
+        if (links.isEmpty() || by == Action.Budget.By.NOBODY) {
+            throw name.error("'link' needs sites with 'branches', and cannot go with 'by: nobody'");
+        }
+        return name.oneOf(links);
+    }
 
     private List<String> devices(YamlMap event) {
         return event.get("devices").map(YamlValue::oneOrMore).orElse(List.of()).stream()

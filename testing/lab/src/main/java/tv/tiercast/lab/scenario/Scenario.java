@@ -1,18 +1,18 @@
 package tv.tiercast.lab.scenario;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import tv.tiercast.protocol.config.LinkConfig;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.lab.link.LinkModel;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.runtime.BadInputException;
@@ -66,20 +66,29 @@ public record Scenario(
             int linesPerPort,
             int portKbps,
             List<Level> levels) {
-/** Each site's tree. A link is named for its way down, as b2/b0 is the first under b2. */
-public List<LinkConfig> links() {
-List<LinkConfig> links = new ArrayList<>();
-List<String> ends = List.of("");
-for (Level level : levels) {
-List<LinkConfig> added = ends.stream().flatMap(under -> IntStream.range(0, level.branches).mapToObj(branch -> LinkConfig.newBuilder()
-.setName((under.isEmpty() ? "b" : under + "/b") + branch).setUnder(under).setKbps(level.kbps).setTvShare(1).build())).toList();
-links.addAll(added);
-ends = added.stream().map(LinkConfig::getName).toList(); }
-return links; }
-}
+        /** Each site's tree. A link is named for its way down, as b2/b0 is the first under b2. */
+        public List<LinkConfig> links() {
+            List<LinkConfig> links = new ArrayList<>();
+            List<String> ends = List.of("");
+            for (Level level : levels) {
+                List<LinkConfig> added = ends.stream()
+                        .flatMap(under -> IntStream.range(0, level.branches)
+                                .mapToObj(branch -> LinkConfig.newBuilder()
+                                        .setName((under.isEmpty() ? "b" : under + "/b") + branch)
+                                        .setUnder(under)
+                                        .setKbps(level.kbps)
+                                        .setTvShare(1)
+                                        .build()))
+                        .toList();
+                links.addAll(added);
+                ends = added.stream().map(LinkConfig::getName).toList();
+            }
+            return links;
+        }
+    }
 
-/** So many links of this rate hang under each link of the level above. */
-public record Level(int branches, long kbps) {}
+    /** So many links of this rate hang under each link of the level above. */
+    public record Level(int branches, long kbps) {}
 
     /** Channel n, from 1, draws viewers in proportion to n to the power of minus {@code zipf}. */
     public record Channels(int count, double zipf, int basicPackage) {}

@@ -1,8 +1,8 @@
 package tv.tiercast.lab.scenario;
 
-import java.util.ArrayList;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -163,22 +163,30 @@ final class ScenarioReader {
                 sites.integer("screens_per_line", 1, 1, 32),
                 hasPorts ? sites.integer("lines_per_port", 1, 128) : 0,
                 hasPorts ? (int) Math.round(1000 * sites.number("port_mbps", 0.001, PortRates.MAX_KBPS / 1e3)) : 0,
-                levels(sites)); }
+                levels(sites));
+    }
 
-/** Each key has a figure for each level of the tree. */
-private static List<Scenario.Level> levels(YamlMap sites) {
-if (!sites.has("branches") && !sites.has("branch_mbps")) { return List.of(); }
-List<YamlValue> counts = sites.require("branches").oneOrMore();
-List<YamlValue> rates = sites.require("branch_mbps").oneOrMore();
-if (counts.size() != rates.size() || counts.size() > LinkTree.MAX_DEPTH) {
-throw sites.error("'branches' and 'branch_mbps' each need a figure for each of up to " + LinkTree.MAX_DEPTH + " levels"); }
-List<Scenario.Level> levels = new ArrayList<>();
-for (int i = 0, ends = 1, room = LinkTree.MAX_LINKS; i < counts.size(); i++) {
-int branches = counts.get(i).integer(1, room / ends);
-ends *= branches;
-room -= ends;
-levels.add(new Scenario.Level(branches, Math.round(1000 * rates.get(i).number(0.001, MAX_MBPS)))); }
-return levels; }
+    /** Each key has a figure for each level of the tree. */
+    private static List<Scenario.Level> levels(YamlMap sites) {
+        if (!sites.has("branches") && !sites.has("branch_mbps")) {
+            return List.of();
+        }
+        List<YamlValue> counts = sites.require("branches").oneOrMore();
+        List<YamlValue> rates = sites.require("branch_mbps").oneOrMore();
+        if (counts.size() != rates.size() || counts.size() > LinkTree.MAX_DEPTH) {
+            throw sites.error("'branches' and 'branch_mbps' each need a figure for each of up to " + LinkTree.MAX_DEPTH
+                    + " levels");
+        }
+        List<Scenario.Level> levels = new ArrayList<>();
+        for (int i = 0, ends = 1, room = LinkTree.MAX_LINKS; i < counts.size(); i++) {
+            int branches = counts.get(i).integer(1, room / ends);
+            ends *= branches;
+            room -= ends;
+            levels.add(
+                    new Scenario.Level(branches, Math.round(1000 * rates.get(i).number(0.001, MAX_MBPS))));
+        }
+        return levels;
+    }
 
     private static Scenario.Reports reports(YamlMap reports) {
         reports.allow("lost", "duplicated", "late", "late_max_s", "paced", "probing", "bundled");

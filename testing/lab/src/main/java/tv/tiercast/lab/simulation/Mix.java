@@ -38,5 +38,6 @@ public enum Mix {
     CHANNELS,
     /** Uplinks shrink with no reading, and feeds lose packets, so that forwarders must infer what gets through. */
     CONGESTION,
-/** A plot of another mix, at sites with trees of links that bind and are cut. */
-TREE }
+    /** A plot of another mix, at sites with trees of links that bind and are cut. */
+    TREE
+}

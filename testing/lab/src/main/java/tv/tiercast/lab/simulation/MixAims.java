@@ -33,7 +33,7 @@ final class MixAims {
                     case PACKAGES -> Set.of(Check.ENTITLEMENT, Check.STOP);
                     case CONGESTION -> Set.of(Check.INFERRED_READING, Check.LOWERING_BY_CUT);
                     case STEADY -> Set.of(Check.STEADY_STATE);
-case TREE -> Set.of(Check.LOAD_OF_A_BRANCH, Check.HANDOFF_ON_A_BRANCH, Check.LOWERING_ON_A_BRANCH);
+                    case TREE -> Set.of(Check.LOAD_OF_A_BRANCH, Check.HANDOFF_ON_A_BRANCH, Check.LOWERING_ON_A_BRANCH);
                 });
         if (mix == Mix.DEFAULT) {
             aims.remove(Check.SAMPLED_LEDGER); // the simulation sees the receipts themselves

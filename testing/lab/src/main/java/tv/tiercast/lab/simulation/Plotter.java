@@ -48,7 +48,11 @@ public final class Plotter {
     }
 
     public static Plot draw(long seed, Mix mix) {
-        return switch (mix) { case HOMES -> HomesPlot.draw(seed); case TREE -> TreePlot.draw(seed); default -> new Plotter(seed, mix).plot(seed); };
+        return switch (mix) {
+            case HOMES -> HomesPlot.draw(seed);
+            case TREE -> TreePlot.draw(seed);
+            default -> new Plotter(seed, mix).plot(seed);
+        };
     }
 
     private Plot plot(long seed) {

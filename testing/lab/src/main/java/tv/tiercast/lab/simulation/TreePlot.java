@@ -37,7 +37,8 @@ final class TreePlot {
         Script dice = new Script(~seed);
         Mix mix = MIXES.get(dice.random.nextInt(MIXES.size()));
         Plot flat = Plotter.draw(seed, mix);
-        List<Integer> branches = dice.one(List.of(2), List.of(3), List.of(4), List.of(2, 2), List.of(3, 2), List.of(2, 1, 2));
+        List<Integer> branches =
+                dice.one(List.of(2), List.of(3), List.of(4), List.of(2, 2), List.of(3, 2), List.of(2, 1, 2));
         List<Double> mbps = new ArrayList<>();
         double aboveMbps = Scenario.parse(flat.scenario()).sites().maxUplinkMbps();
         for (int level = 0; level < branches.size(); level++) {
@@ -51,9 +52,19 @@ final class TreePlot {
         // A trap's cuts follow each other on one link.
         String favourite = links.get(dice.random.nextInt(links.size())).getName();
         String scenario = BUDGET.matcher(planted).replaceAll(cut -> {
-            String link = dice.one(favourite, favourite, "", links.get(dice.random.nextInt(links.size())).getName());
+            String link = dice.one(
+                    favourite,
+                    favourite,
+                    "",
+                    links.get(dice.random.nextInt(links.size())).getName());
             return link.isEmpty() ? cut.group() : cut.group() + " link: " + link + ",";
         });
-        return new Plot(seed, "# on the mix " + mix + "\n" + scenario, flat.shards(), flat.ladders(), flat.twists(), flat.posts());
+        return new Plot(
+                seed,
+                "# on the mix " + mix + "\n" + scenario,
+                flat.shards(),
+                flat.ladders(),
+                flat.twists(),
+                flat.posts());
     }
 }

@@ -1,6 +1,5 @@
 package tv.tiercast.lab.simulation;
 
-import tv.tiercast.core.ledger.LinkBudgets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.CutRecord;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.lab.conduct.RunLog;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.DeclaredBudget;
@@ -215,7 +215,8 @@ final class WatchedChain {
         List<Decision> decisions = new ArrayList<>();
         decisions.add(Decision.newBuilder()
                 .setSnapshot(baseOf(chain))
-                .setBudgetKbps(ledger.budgetKbps()).putAllLinkBudgetKbps(LinkBudgets.effectiveKbpsByName(ledger.budget()))
+                .setBudgetKbps(ledger.budgetKbps())
+                .putAllLinkBudgetKbps(LinkBudgets.effectiveKbpsByName(ledger.budget()))
                 .build());
         for (ChainStep step : Steps.parsed(chain.getTailList())) {
             Decision.Builder decision = Decision.newBuilder();
@@ -225,7 +226,9 @@ final class WatchedChain {
             } else {
                 decision.setRecord(applyInRows(ledger, step.getRecord()));
             }
-            decisions.add(decision.setBudgetKbps(ledger.budgetKbps()).putAllLinkBudgetKbps(LinkBudgets.effectiveKbpsByName(ledger.budget())).build());
+            decisions.add(decision.setBudgetKbps(ledger.budgetKbps())
+                    .putAllLinkBudgetKbps(LinkBudgets.effectiveKbpsByName(ledger.budget()))
+                    .build());
         }
         return decisions;
     }

@@ -178,8 +178,10 @@ public final class SyntheticRun {
                     () -> lanes.forEach(
                             lane -> lane.startZaps(tune.sites(), tune.share(), tune.overS(), tune.channel())));
         } else if (event.action() instanceof Action.Budget budget) {
-            if (!budget.link().isEmpty()) { throw new BadInputException("synthetic sites have no links below their uplinks"); }
-if (budget.by() == Action.Budget.By.NOBODY) {
+            if (!budget.link().isEmpty()) {
+                throw new BadInputException("synthetic sites have no links below their uplinks");
+            }
+            if (budget.by() == Action.Budget.By.NOBODY) {
                 throw new BadInputException("synthetic sites lose no packets, so they cannot play 'by: nobody'");
             }
             SiteSet sites = SiteSet.of(budget.sites().stream().filter(share::contains));

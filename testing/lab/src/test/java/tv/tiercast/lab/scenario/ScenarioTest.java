@@ -66,7 +66,8 @@ class ScenarioTest {
         assertThat(scenario.events())
                 .extracting(Event::action)
                 .containsExactly(
-                        new Action.Budget(SiteSet.parse("1,3,4"), 5, Action.Budget.Unit.MBPS, Action.Budget.By.LINK, ""),
+                        new Action.Budget(
+                                SiteSet.parse("1,3,4"), 5, Action.Budget.Unit.MBPS, Action.Budget.By.LINK, ""),
                         new Action.LastMile(SiteSet.parse("2"), List.of("phone"), 0.5, 0),
                         new Action.Tune(all, 0.2, Action.ANY_CHANNEL, 3),
                         new Action.Flow(all, Action.Flow.Way.ARRIVE, 2, 0, Priority.BASIC, 7),
