@@ -101,7 +101,7 @@ export function budgetForm(site, link, mayChange, changed) {
       note: note.value,
       maintenance: maintenance.checked,
     };
-    propose(SOURCE, {kbps: Math.round(mbps.valueAsNumber * 1000)}, `${from.value ? 'Plan' : 'Declare'} ${mbps.valueAsNumber} Mbit/s`, terms);
+    propose(SOURCE, {kbps: Math.round(mbps.valueAsNumber * 1000)}, `${from.value ? 'Plan' : 'Declare'} ${mbps.valueAsNumber} Mbit/s${link && ` for ${link}`}`, terms);
   }
 
   function withdrawClicked({target: {dataset: {source}}}) {

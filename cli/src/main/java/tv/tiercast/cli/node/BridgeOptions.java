@@ -29,6 +29,7 @@ import tv.tiercast.forwarder.plane.MulticastDrill;
 import tv.tiercast.forwarder.plane.MulticastPlane;
 import tv.tiercast.forwarder.plane.PortMap;
 import tv.tiercast.protocol.GroupAddress;
+import tv.tiercast.protocol.PackedPorts;
 import tv.tiercast.relay.observe.ObservingPlane;
 import tv.tiercast.relay.observe.ShadowAudience;
 import tv.tiercast.runtime.Address;
@@ -143,7 +144,7 @@ final class BridgeOptions {
             LinuxBridge own = bridges.get(site);
             return own == null
                     ? new ByteCounters()
-                    : new MulticastPlane(own, leaveTime, () -> table.apply(site).ports(), loop, clockUs)
+                    : new MulticastPlane(own, leaveTime, () -> table.apply(site).interfaces(), loop, clockUs)
                             .withBoxes(new BridgeBoxes(() -> table.apply(site), own::ports))
                             .withPackages(() -> table.apply(site).packages());
         };
@@ -205,6 +206,12 @@ final class BridgeOptions {
         };
     }
 
+    /** An interface's name, perhaps with that of a home behind it. */
+    private static String requireBridgePort(String port) {
+        LinuxBridge.requireName(PackedPorts.interfaceOf(port));
+        return PackedPorts.requirePort(port);
+    }
+
     private static String nameAt(int site, @Nullable String pattern) {
         return requireNonNull(pattern).replace(SITE, Integer.toString(site));
     }
@@ -212,14 +219,15 @@ final class BridgeOptions {
     private DataPlane.Factory withPorts(
             RealPlatform platform, Path dataFolder, Function<IntFunction<PortMap>, DataPlane.Factory> planes) {
         if (ports == null) {
-            CentralPorts central = new CentralPorts(dataFolder, driver == null ? LinuxBridge::requireName : name -> {});
+            CentralPorts central =
+                    new CentralPorts(dataFolder, driver == null ? BridgeOptions::requireBridgePort : name -> {});
             return planes.apply(central::of).taking(central);
         }
         LiveFiles<PortMap> file = PortTable.open(
                 ports,
                 dataFolder,
                 platform.newLoop("ports-copy"),
-                driver == null ? LinuxBridge::requireName : name -> name);
+                driver == null ? BridgeOptions::requireBridgePort : name -> name);
         platform.follow(file);
         return planes.apply(site -> file.get());
     }

@@ -26,6 +26,7 @@ import tv.tiercast.api.wire.PortsEndpoints;
 import tv.tiercast.cli.Screen;
 import tv.tiercast.config.table.PortsReader;
 import tv.tiercast.config.table.Table;
+import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.ports.PortRows;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
@@ -186,7 +187,10 @@ public final class PortsCommand extends ClientCommand {
                 row -> List.of(
                         Long.toString(row.getViewer()),
                         row.getPort(),
-                        row.getIgmpDevice(),
+                        row.getIgmpDevice()
+                                + (row.getIgmpAddress() == 0
+                                        ? ""
+                                        : " at " + GroupAddress.formatSource(row.getIgmpAddress())),
                         row.getIgmpDevice().isEmpty() ? "" : Screen.words(row.getPriority()),
                         row.getLineKbps() == 0 ? "" : Screen.mbps(row.getLineKbps()),
                         String.join(" ", row.getLinePackagesList())));

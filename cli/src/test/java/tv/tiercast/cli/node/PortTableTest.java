@@ -102,8 +102,8 @@ class PortTableTest {
 
         assertThat(rows.boxes().values())
                 .containsExactly(
-                        new BoxScreen(1, "p1", "tv", Priority.PREMIUM, 12_500),
-                        new BoxScreen(2, "p1", "tv", Priority.STANDARD, 0));
+                        new BoxScreen(1, "p1", "tv", Priority.PREMIUM, 12_500, 0),
+                        new BoxScreen(2, "p1", "tv", Priority.STANDARD, 0, 0));
         assertThat(rows.ports()).isEqualTo(Map.of(1L, BoxScreen.RELAYED, 2L, BoxScreen.RELAYED, 3L, "p2"));
     }
 

@@ -32,6 +32,7 @@ public final class PackedPorts {
 
     private static final int MAX_UNPACKED_BYTES = 16 << 20;
     private static final int MAX_ROW_BYTES = 8 << 10;
+    private static final int MAX_HOME_CHARS = 32;
     private static final Set<Priority> PRIORITIES =
             Set.of(Priority.CRITICAL, Priority.PREMIUM, Priority.STANDARD, Priority.BASIC);
     private static final Pattern PORT = Pattern.compile("[\\w./:-]{1,64}");
@@ -84,6 +85,21 @@ public final class PackedPorts {
         return name;
     }
 
+    /** The port of the bridge through which a home is reached, as {@code east0} for {@code east0/olt1/home17}. */
+    public static String interfaceOf(String port) {
+        int slash = port.indexOf('/');
+        return slash < 0 ? port : port.substring(0, slash);
+    }
+
+    /** Returns the port, if a box with an address may have it. It goes into the box's ticket. */
+    public static String requireHome(String port) {
+        if (port.indexOf('/') <= 0 || port.endsWith("/") || port.length() > MAX_HOME_CHARS) {
+            throw new BadInputException("a box with an igmp_address needs a port such as pon1/home17, of up to "
+                    + MAX_HOME_CHARS + " characters, and not '" + port + "'");
+        }
+        return port;
+    }
+
     /** Whether a table that keeps so many of the earlier one's viewers looks like a failed export. */
     public static boolean isDamaging(long kept, long before) {
         return 2 * kept < before;
@@ -103,6 +119,9 @@ public final class PackedPorts {
                         ? row.getPriorityValue() != 0
                         : !PRIORITIES.contains(row.getPriority()))) {
             throw new BadInputException("viewer " + row.getViewer() + " has an impossible device, priority or rate");
+        }
+        if (row.getIgmpAddress() != 0) {
+            requireHome(row.getPort());
         }
         row.getLinePackagesList().forEach(PackageNames::of);
         return row;

@@ -1,5 +1,6 @@
 package tv.tiercast.core.fit;
 
+import tv.tiercast.core.ledger.Copies;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.lineup.Ladder;
@@ -51,7 +52,7 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
         for (int tier = ladder.size() - 1; tier >= 0; tier--) {
             if ((options & 1 << tier) != 0 && reaches(ladder.score(device, tier, loss), goal)) {
                 goalKbps = ladder.kbps(tier);
-                boolean open = ledger.carries(LinkTree.UPLINK, ladder.number(), goalKbps);
+                boolean open = ledger.carriesFor(slot, LinkTree.UPLINK, goalKbps);
                 carried |= open && shortLink(lineup, ledger, slot, goalKbps) == Ledger.NONE;
             }
         }
@@ -73,13 +74,14 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
     /** The first link on a viewer's way, from its own up, that has no room for a tier of its channel; or {@link Ledger#NONE}. */
     public static int shortLink(Lineup lineup, Ledger ledger, int slot, int kbps) {
         int channel = ledger.channel(slot);
+        int replacedKbps = ledger.copy(slot) == Copies.MULTICAST ? 0 : ledger.kbps(slot);
         for (int link = ledger.link(slot);
                 link != Ledger.NONE;
                 link = ledger.tree().parent(link)) {
             int costKbps = link == LinkTree.UPLINK
                     ? lineup.charges().costKbps(channel, kbps)
-                    : lineup.charges().wholeKbps(channel, kbps);
-            if (!ledger.carries(link, channel, kbps)
+                    : lineup.charges().wholeKbps(channel, kbps) - replacedKbps;
+            if (!ledger.carriesFor(slot, link, kbps)
                     && costKbps > roomKbps(ledger.budgetKbps(link), ledger.loadKbps(link))) {
                 return link;
             }

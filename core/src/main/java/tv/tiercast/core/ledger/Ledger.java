@@ -268,11 +268,16 @@ public final class Ledger {
         return link == LinkTree.UPLINK ? budgetKbps : Budgets.effectiveKbps(LinkBudgets.of(budget, link));
     }
 
-    /** Whether a group has a member behind a link. */
-    public boolean carries(int link, int channel, int kbps) {
+    /** Whether a link carries a tier of a viewer's channel, in the copy that the viewer would get. */
+    public boolean carriesFor(int slot, int link, int kbps) {
         return linkLoads == null || link == LinkTree.UPLINK
-                ? groups.find(channel, kbps) != NONE
-                : linkLoads.carries(link, channel, kbps);
+                ? groups.find(channel(slot), kbps) != NONE
+                : linkLoads.carries(link, copy(slot), channel(slot), kbps);
+    }
+
+    /** Which of the {@link Copies} of its group a viewer gets. */
+    public long copy(int slot) {
+        return members.tickets.copyAt(slot, viewer(slot));
     }
 
     /** Whether no link carries more than a budget with the same tree allows. */
@@ -604,7 +609,7 @@ public final class Ledger {
 
     private void countOnLinks(int slot, int step) {
         if (linkLoads != null) {
-            linkLoads.count(lastLinks[slot], channel(slot), kbps(slot), step);
+            linkLoads.count(lastLinks[slot], copy(slot), channel(slot), kbps(slot), step);
         }
     }
 

@@ -34,7 +34,8 @@ public final class LinkBudgets {
     public static long[] loadsKbps(Ledger ledger, LinkTree tree, IntUnaryOperator kbps) {
         LinkLoads loads = new LinkLoads(tree, ledger.groups().charges());
         for (int slot = 0; slot < ledger.size(); slot++) {
-            loads.count(tree.linkOf(ledger.port(slot)), ledger.channel(slot), kbps.applyAsInt(slot), 1);
+            loads.count(
+                    tree.linkOf(ledger.port(slot)), ledger.copy(slot), ledger.channel(slot), kbps.applyAsInt(slot), 1);
         }
         return IntStream.range(0, tree.size()).mapToLong(loads::loadKbps).toArray();
     }

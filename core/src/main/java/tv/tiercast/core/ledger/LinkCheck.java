@@ -13,9 +13,9 @@ import tv.tiercast.runtime.BadInputException;
 /** Checks that records leave each link below the uplink within its budget, without touching the ledger. */
 final class LinkCheck {
     /** Where a viewer is. One that has gone is on the slate. */
-    private record Place(int link, int channel, int kbps) {}
+    private record Place(int link, long copy, int channel, int kbps) {}
 
-    private static final Place NOWHERE = new Place(LinkTree.UPLINK, 0, 0);
+    private static final Place NOWHERE = new Place(LinkTree.UPLINK, Copies.MULTICAST, 0, 0);
 
     private final Ledger ledger;
     private final LinkLoads loads;
@@ -90,20 +90,19 @@ final class LinkCheck {
     private void add(SiteRecord record) {
         for (Change change : record.getChangesList()) {
             Place from = placeOf(change.getViewer());
-            int link = Priorities.isValid(change.getPriority()) ? linkOf(change.getTicket()) : from.link;
-            move(
-                    change.getViewer(),
-                    from,
-                    change.getGone() ? NOWHERE : new Place(link, change.getChannel(), change.getKbps()));
+            Place to = Priorities.isValid(change.getPriority())
+                    ? placeBy(change.getViewer(), change.getTicket(), change.getChannel(), change.getKbps())
+                    : new Place(from.link, from.copy, change.getChannel(), change.getKbps());
+            move(change.getViewer(), from, change.getGone() ? NOWHERE : to);
         }
         for (Renewal renewal : record.getRenewalsList()) {
             Place from = placeOf(renewal.getViewer());
-            move(renewal.getViewer(), from, new Place(linkOf(renewal.getTicket()), from.channel, from.kbps));
+            move(renewal.getViewer(), from, placeBy(renewal.getViewer(), renewal.getTicket(), from.channel, from.kbps));
         }
     }
 
-    private int linkOf(TicketTerm ticket) {
-        return loads.tree().linkOf(ticket.getPort());
+    private Place placeBy(long viewer, TicketTerm ticket, int channel, int kbps) {
+        return new Place(loads.tree().linkOf(ticket.getPort()), Copies.of(viewer, ticket), channel, kbps);
     }
 
     private Place placeOf(long viewer) {
@@ -112,12 +111,14 @@ final class LinkCheck {
             return place;
         }
         int slot = ledger.slotOf(viewer);
-        return slot == Ledger.NONE ? NOWHERE : new Place(ledger.link(slot), ledger.channel(slot), ledger.kbps(slot));
+        return slot == Ledger.NONE
+                ? NOWHERE
+                : new Place(ledger.link(slot), ledger.copy(slot), ledger.channel(slot), ledger.kbps(slot));
     }
 
     private void move(long viewer, Place from, Place to) {
-        loads.count(to.link, to.channel, to.kbps, 1);
-        loads.count(from.link, from.channel, from.kbps, -1);
+        loads.count(to.link, to.copy, to.channel, to.kbps, 1);
+        loads.count(from.link, from.copy, from.channel, from.kbps, -1);
         moved.put(viewer, to);
     }
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.Budget;
 
 /**
- * What each link below a site's uplink carries. A group costs once on each link that has one of its members behind it. Only the
+ * What each link below a site's uplink carries. Each of a group's {@link Copies} costs once on each link that has one of its members behind it. Only the
  * uplink carries a reserved tier in advance, so these links pay for it like any other.
  */
 public final class LinkLoads {
@@ -56,18 +56,18 @@ public final class LinkLoads {
     }
 
     /** Not of a preview. */
-    boolean carries(int link, int channel, int kbps) {
-        return takers.containsKey(key(link, channel, kbps));
+    boolean carries(int link, long copy, int channel, int kbps) {
+        return takers.containsKey(key(link, copy, channel, kbps));
     }
 
-    private static long key(int link, int channel, int kbps) {
-        return (long) link << 48 | Charges.key(channel, kbps);
+    private static long key(int link, long copy, int channel, int kbps) {
+        return ((long) link << 48 | Charges.key(channel, kbps)) ^ copy;
     }
 
     /** Counts a member in with a step of 1, or out with -1. */
-    public void count(int lastLink, int channel, int kbps, int step) {
+    public void count(int lastLink, long copy, int channel, int kbps, int step) {
         for (int link = lastLink; link != LinkTree.UPLINK && kbps > 0; link = tree.parent(link)) {
-            long key = key(link, channel, kbps);
+            long key = key(link, copy, channel, kbps);
             int own = takers.addTo(key, step);
             if (own + step == 0) {
                 takers.remove(key);

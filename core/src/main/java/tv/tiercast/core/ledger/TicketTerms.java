@@ -21,8 +21,10 @@ final class TicketTerms {
     /** The priority's byte shares the cell of the key, above it. */
     private static final int PRIORITY_SHIFT = Integer.SIZE;
 
-    /** A bit of that byte, so that snapshots grow no larger. */
+    // Bits of that byte, so that snapshots grow no larger.
     private static final int RELAYED = 0x80;
+    private static final int SHARES_STREAM = 0x40;
+    private static final int FLAGS = RELAYED | SHARES_STREAM;
 
     /** With these, the largest site's opening still fits a log entry. */
     private static final int MOST_PORT_BYTES = 924 << 10;
@@ -45,7 +47,8 @@ final class TicketTerms {
                 .setIssuedUs(at(slot, ISSUED_US))
                 .setExpiresS(at(slot, EXPIRES_S))
                 .setKeyId((int) at(slot, KEY_ID))
-                .setPriorityValue(priorityAt(slot) & ~RELAYED)
+                .setPriorityValue(priorityAt(slot) & ~FLAGS)
+                .setSharesStream((priorityAt(slot) & SHARES_STREAM) != 0)
                 .setRelayed((priorityAt(slot) & RELAYED) != 0)
                 .setPort(portAt(slot))
                 .build();
@@ -56,7 +59,11 @@ final class TicketTerms {
                 slot,
                 term.getIssuedUs(),
                 term.getExpiresS(),
-                keyCell(term.getKeyId(), (term.getPriorityValue() & ~RELAYED) | (term.getRelayed() ? RELAYED : 0)),
+                keyCell(
+                        term.getKeyId(),
+                        (term.getPriorityValue() & ~FLAGS)
+                                | (term.getSharesStream() ? SHARES_STREAM : 0)
+                                | (term.getRelayed() ? RELAYED : 0)),
                 term.getPort());
     }
 
@@ -148,6 +155,13 @@ final class TicketTerms {
             snapshot.addTicketPort(portAt(slot));
             bytes += CodedOutputStream.computeStringSize(SiteSnapshot.TICKET_PORT_FIELD_NUMBER, portAt(slot));
         }
+    }
+
+    long copyAt(int slot, long viewer) {
+        int flags = priorityAt(slot) & FLAGS;
+        return flags == 0
+                ? Copies.MULTICAST
+                : Copies.of(viewer, (flags & RELAYED) != 0, (flags & SHARES_STREAM) != 0, portAt(slot));
     }
 
     String portAt(int slot) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import tv.tiercast.core.ledger.Copies;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.ledger.Priorities;
@@ -61,6 +62,8 @@ public final class Offline {
     /** One viewer of a channel: its place in the audience, and the tier that it holds, or -1. */
     private record Member(int index, Preference preference, int heldTier) {}
 
+    private record CopyOnLink(int link, long copy) {}
+
     private final int size;
     private final long reservedKbps;
     private final List<Map.Entry<Ladder, List<Member>>> channels;
@@ -110,7 +113,7 @@ public final class Offline {
         LinkTree tree = ledger.tree();
         IntList lastLinks = new IntArrayList();
         List<Viewer> audience = audienceOf(lineup, ledger, links, refused, lastLinks);
-        ListMultimap<Integer, Viewer> behind = ArrayListMultimap.create();
+        ListMultimap<CopyOnLink, Viewer> behind = ArrayListMultimap.create();
         boolean[] isShort = new boolean[tree.size()];
         for (int i = 0; i < audience.size(); i++) {
             boolean wants = i >= ledger.size()
@@ -118,17 +121,18 @@ public final class Offline {
                     || ledger.kbps(i) == 0
                     || ledger.channel(i) != audience.get(i).channel();
             for (int link = lastLinks.getInt(i); link != LinkTree.UPLINK; link = tree.parent(link)) {
-                behind.put(link, audience.get(i));
+                behind.put(
+                        new CopyOnLink(link, i < ledger.size() ? ledger.copy(i) : Copies.MULTICAST), audience.get(i));
                 isShort[link] |= wants;
             }
         }
         long[] kbps = new long[tree.size()];
-        for (int link = 1; link < kbps.length; link++) {
-            long unreservedKbps = isShort[link]
-                    ? of(lineup, behind.get(link)).needKbps() - lineup.charges().reservedKbps()
+        for (CopyOnLink each : behind.keySet()) {
+            kbps[each.link] += isShort[each.link]
+                    ? of(lineup, behind.get(each)).needKbps() - lineup.charges().reservedKbps()
                     : 0;
-            kbps[link] = Math.max(ledger.loadKbps(link), unreservedKbps);
         }
+        Arrays.setAll(kbps, link -> Math.max(ledger.loadKbps(link), kbps[link]));
         return kbps;
     }
 

@@ -50,11 +50,15 @@ public final class BoxTickets {
             SiteKey signer = new SiteKey(site, key);
             BoxList.Builder list = BoxList.newBuilder();
             for (BoxScreen box : Iterables.limit(listed, MOST_BOXES)) {
-                Ticket ticket = signer.issue(box.viewer(), box.priority(), TicketTerm.getDefaultInstance(), box.port());
+                TicketTerm term = TicketTerm.newBuilder()
+                        .setSharesStream(box.address() != 0)
+                        .build();
+                Ticket ticket = signer.issue(box.viewer(), box.priority(), term, box.port());
                 list.addRowsBuilder()
                         .setTicket(ticket.toText())
                         .setDevice(box.device())
-                        .setLineKbps(box.lineKbps());
+                        .setLineKbps(box.lineKbps())
+                        .setAddress(box.address());
             }
             boxes = list.build();
         }

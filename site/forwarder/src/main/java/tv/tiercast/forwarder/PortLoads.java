@@ -1,11 +1,14 @@
 package tv.tiercast.forwarder;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Copies;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LinkLoads;
 import tv.tiercast.core.lineup.PortRates;
@@ -66,7 +69,7 @@ final class PortLoads {
     boolean evict(Handoff handoff) {
         List<Port> ports = portsOf(handoff);
         boolean overfull = ports.stream().anyMatch(port -> port.roomKbps < 0)
-                || (links != null && links.isOverOnTheWayTo(linkOf(handoff), this::limitKbps));
+                || (crossesLinks(handoff) && requireNonNull(links).isOverOnTheWayTo(linkOf(handoff), this::limitKbps));
         if (overfull) {
             ports.forEach(port -> port.count(handoff.group(), -1));
             countOnLinks(handoff, -1);
@@ -80,9 +83,21 @@ final class PortLoads {
     }
 
     private void countOnLinks(Handoff handoff, int step) {
-        if (links != null) {
-            links.count(linkOf(handoff), GroupKey.channel(handoff.group()), GroupKey.kbps(handoff.group()), step);
+        if (crossesLinks(handoff)) {
+            requireNonNull(links)
+                    .count(
+                            linkOf(handoff),
+                            Copies.MULTICAST,
+                            GroupKey.channel(handoff.group()),
+                            GroupKey.kbps(handoff.group()),
+                            step);
         }
+    }
+
+    /** A relay splices the two tiers, and sends only one. */
+    private boolean crossesLinks(Handoff handoff) {
+        int slot = table.slotOf(handoff.viewer());
+        return links != null && table.copy(slot) == Copies.MULTICAST;
     }
 
     private int linkOf(Handoff handoff) {

@@ -38,7 +38,7 @@ import tv.tiercast.runtime.Loop;
 class SiteRelaysTest {
     private static final ByteString NOTES = ByteString.copyFromUtf8("notes");
 
-    private List<BoxScreen> boxes = List.of(new BoxScreen(7, "p1", "tv", Priority.PREMIUM, 9_000));
+    private List<BoxScreen> boxes = List.of(new BoxScreen(7, "p1", "tv", Priority.PREMIUM, 9_000, 0));
     private final ForwarderRig rig = new ForwarderRig(1, this::planeOf);
     private final ForwarderRig.Peer agent = rig.connect(Role.AGENT, "agent", "0");
     private ForwarderRig.Peer first = rig.connect(Role.RELAY, "first", "0");

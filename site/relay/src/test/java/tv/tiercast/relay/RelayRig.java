@@ -99,6 +99,7 @@ final class RelayRig {
     List<Long> dark = List.of();
     String sendFailure;
     int streamsOpened;
+    int queries;
     int evictions;
     /** Of the boxes that join from now on. One of version 2 ignores later queries, and one of version 1 takes 9 s to answer. */
     int igmpVersion = 3;
@@ -304,12 +305,16 @@ final class RelayRig {
         public void setRepairing(boolean on) {}
 
         @Override
+        public void setAccessNodes(Map<String, Integer> boxesByPort) {}
+
+        @Override
         public int indexOf(String port) {
             return unplugged.contains(port) ? 0 : 1;
         }
 
         @Override
         public void query(String port, int group, int answerWithinMs, int version) {
+            queries++;
             for (IgmpRecord record : joined.get(port)) {
                 if ((group == 0 || record.group() == group) && (record.version() != 2 || version == 2)) {
                     world.after(Duration.ofMillis(record.version() == 1 ? 9_000 : answerWithinMs), () -> {

@@ -120,7 +120,7 @@ record PlaceExplanation(
         int lowest = Integer.numberOfTrailingZeros(ladder.playable(device()));
         int shortLink = ledger.link(slot);
         while (shortLink != LinkTree.UPLINK
-                && (ledger.carries(shortLink, ladder.number(), ladder.kbps(lowest))
+                && (ledger.carriesFor(slot, shortLink, ladder.kbps(lowest))
                         || ladder.broughtKbps(ladder.kbps(lowest)) <= freeKbps(shortLink))) {
             shortLink = ledger.tree().parent(shortLink);
         }

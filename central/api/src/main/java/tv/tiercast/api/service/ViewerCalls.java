@@ -113,7 +113,8 @@ public final class ViewerCalls {
             return viewer.setExplanation(Explanations.absent(found.doubt()) + stored + context)
                     .build();
         }
-        int link = SiteCalls.linksBySlot(copy, ledger)[slot];
+        int[] links = SiteCalls.linksBySlot(copy, ledger);
+        int link = links[slot];
         Place.Builder place = place(index, ledger, slot, link);
         Darkness.Cause dark = new Darkness(copy.getState().getVitalsList()).ofViewer(ledger, slot);
         String unconfirmed = Explanations.unconfirmed(site, ledger.kbps(slot));
@@ -127,16 +128,12 @@ public final class ViewerCalls {
                     .setExplanation(Explanations.dark(dark) + stored + context)
                     .build();
         }
+        Lineup lineup = index.lineup().under(ledger.budget());
+        StreamMates mates = new StreamMates(lineup, ledger, slot, links);
+        PlaceExplanation own = new PlaceExplanation(lineup, ledger, slot, link, backend.wallMs(), blame, loweredWallMs);
         return viewer.setPlace(place)
-                .setExplanation(new PlaceExplanation(
-                                        index.lineup().under(ledger.budget()),
-                                        ledger,
-                                        slot,
-                                        link,
-                                        backend.wallMs(),
-                                        blame,
-                                        loweredWallMs)
-                                .words()
+                .setExplanation(mates.obstacle().orElseGet(own::words)
+                        + mates.words()
                         + stored
                         + Explanations.delivery(trace, ledger.number(slot))
                         + context)

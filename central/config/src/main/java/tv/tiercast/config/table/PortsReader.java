@@ -3,6 +3,7 @@ package tv.tiercast.config.table;
 import static tv.tiercast.config.table.ExportCells.isGiven;
 
 import com.google.common.collect.Iterables;
+import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -21,6 +22,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.config.field.Written;
 import tv.tiercast.protocol.Concerns;
+import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.PackedPorts;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ports.PortRow;
@@ -37,6 +39,7 @@ public final class PortsReader {
     private static final String VIEWER = "viewer";
     private static final String PORT = "port";
     private static final String IGMP_DEVICE = "igmp_device";
+    private static final String IGMP_ADDRESS = "igmp_address";
     private static final String PACKAGES = "line_packages";
     private static final int MAX_ROWS = 6_000_000;
 
@@ -165,7 +168,7 @@ public final class PortsReader {
         if (Table.parse(file, text, new Headings(required, optional), note -> {})
                 .columns()
                 .contains(IGMP_DEVICE)) {
-            optional.addAll(List.of("priority", "line_mbps"));
+            optional.addAll(List.of("priority", "line_mbps", IGMP_ADDRESS));
         }
         return Table.parse(file, text, new Headings(required, optional), notes);
     }
@@ -196,6 +199,13 @@ public final class PortsReader {
             parsed.setIgmpDevice(row.parse(IGMP_DEVICE, name -> devices.computeIfAbsent(name, PortsReader::device)))
                     .setPriority(row.has("priority") ? ViewerTable.priorityIn(row) : Priority.STANDARD)
                     .setLineKbps((int) Math.round(1_000 * row.number("line_mbps", 0, 0.1, 100_000)));
+            if (isGiven(row, IGMP_ADDRESS)) {
+                parsed.setIgmpAddress(row.parse(IGMP_ADDRESS, PortsReader::address));
+                row.parse(PORT, PackedPorts::requireHome);
+            } else if (parsed.getPort().contains("/")) {
+                throw row.error("the box at " + parsed.getPort() + " shares the port "
+                        + PackedPorts.interfaceOf(parsed.getPort()) + " with other homes, so it needs an igmp_address");
+            }
         }
         if (isGiven(row, PACKAGES)) {
             PortRow named = row.parse(PACKAGES, cell -> packages.computeIfAbsent(cell, PortsReader::withPackages));
@@ -206,6 +216,13 @@ public final class PortsReader {
 
     private static PortRow withPackages(String cell) {
         return PortRow.newBuilder().addAllLinePackages(PackageNames.in(cell)).build();
+    }
+
+    private static int address(String written) {
+        if (!InetAddresses.isInetAddress(written) || written.contains(":") || written.equals("0.0.0.0")) {
+            throw new BadInputException("a box's address is one of IPv4, such as 10.0.3.17, and not 0.0.0.0");
+        }
+        return GroupAddress.parseSource(written);
     }
 
     private static String device(String written) {
@@ -220,6 +237,9 @@ public final class PortsReader {
         final Long2ObjectLinkedOpenHashMap<PortRow> byViewer = new Long2ObjectLinkedOpenHashMap<>();
         final Map<String, PortRow> firstBoxes = new HashMap<>();
 
+        /** By each port of the bridge that has boxes with addresses, their homes by those. */
+        final Map<String, Map<Integer, String>> homes = new HashMap<>();
+
         void add(Row row, PortRow next) {
             PortRow other = byViewer.put(next.getViewer(), next);
             if (other != null && !other.equals(next)) {
@@ -229,6 +249,24 @@ public final class PortsReader {
             if (box != null && !haveSamePackages(box, next)) {
                 throw row.error("the boxes at " + next.getPort()
                         + " differ in their packages, though any of them may take any of its rows");
+            }
+            if (!next.getIgmpDevice().isEmpty()) {
+                checkHome(row, next);
+            }
+        }
+
+        private void checkHome(Row row, PortRow box) {
+            String node = PackedPorts.interfaceOf(box.getPort());
+            if (box.getIgmpAddress() == 0 ? homes.containsKey(node) : firstBoxes.containsKey(node)) {
+                throw row.error("the boxes behind " + node + " must all have a home and an igmp_address, or none");
+            }
+            String home = box.getIgmpAddress() == 0
+                    ? null
+                    : homes.computeIfAbsent(node, first -> new HashMap<>())
+                            .putIfAbsent(box.getIgmpAddress(), box.getPort());
+            if (home != null && !home.equals(box.getPort())) {
+                throw row.error("the address " + row.text(IGMP_ADDRESS) + " is in two homes, " + home + " and "
+                        + box.getPort());
             }
         }
 

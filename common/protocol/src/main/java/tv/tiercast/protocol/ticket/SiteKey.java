@@ -85,6 +85,7 @@ public final class SiteKey {
                 .setExpiresS(term.getExpiresS())
                 .setKeyId(id())
                 .setPort(port)
+                .setSharesStream(term.getSharesStream())
                 .addAllPackages(packages)
                 .build();
         if (!Ticket.wellFormed(claims)) {

@@ -10,6 +10,7 @@ import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Copies;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
@@ -275,7 +276,11 @@ public final class Draft {
         return keepsPlace(request)
                 && ledger.priority(slot) == request.getPriority()
                 && !ledger.ticket(slot).equals(request.getTicket())
-                && ledger.link(slot) == ledger.tree().linkOf(request.getTicket().getPort());
+                && (ledger.tree().isEmpty()
+                        || (ledger.link(slot)
+                                        == ledger.tree()
+                                                .linkOf(request.getTicket().getPort())
+                                && ledger.copy(slot) == Copies.of(request.getViewer(), request.getTicket())));
     }
 
     /** Whether a viewer with a picture asks for just what it has, as a player does under a new ticket. */
@@ -395,6 +400,11 @@ public final class Draft {
 
     public void move(Seat seat, int kbps) {
         move(editsOf(seat.channel), seat, kbps);
+    }
+
+    /** Lets an asker whose reports say nothing have a tier that reaches it anyway. Call it before {@link #classify}. */
+    public void admitUnmeasuredTo(Seat asker, int kbps) {
+        asker.ceilingKbps = asker.knowsGoal() ? asker.ceilingKbps : Math.max(asker.ceilingKbps, kbps);
     }
 
     /** Puts a seat where another planner has decided. */

@@ -51,7 +51,7 @@ public record MoveReasons(int favouredRank, boolean recovering) {
                     ? Reason.REQUESTED
                     : seat.heldKbps == 0 && seat.kbps > 0 ? Reason.RECOVERY : Reason.CATALOG;
         }
-        if (!wish.accepts(held) && LinkState.isCrowded(seat.link)) {
+        if (seat.cause == Seat.Cause.MATES || (!wish.accepts(held) && LinkState.isCrowded(seat.link))) {
             return Reason.SHARED_PORT;
         }
         if (!wish.accepts(seat.heldTier())) {

@@ -25,6 +25,8 @@ public sealed class Seat permits Cohort {
         GRANT,
         /** Others' groups, at no cost to it or because of max_groups. */
         GROUPS,
+        /** The lines of the other boxes with which it shares a stream. */
+        MATES,
         /** The budget, which has no room for more. */
         BUDGET
     }

@@ -1,5 +1,9 @@
 package tv.tiercast.core.plan.tree;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Copies;
 import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.solve.Levels;
@@ -9,6 +13,9 @@ import tv.tiercast.core.plan.solve.Preference;
 final class FedChannel {
     final Ladder ladder;
     final LinkFeed uplink;
+
+    /** By their {@link Copies copies}. */
+    final Map<Long, SharedStream> streams = new LinkedHashMap<>(0);
 
     /** Equal only while all its viewers are on the same tiers. */
     long version;
@@ -34,7 +41,13 @@ final class FedChannel {
             uplinkKbps[tier] = ladder.costKbps(tier);
             linkKbps[tier] = ladder.broughtKbps(ladder.kbps(tier));
         }
-        uplink = new LinkFeed(this, LinkTree.UPLINK, null);
+        uplink = new LinkFeed(this, LinkTree.UPLINK, Copies.MULTICAST, null);
+    }
+
+    /** Null unless the copy is a shared one. */
+    @Nullable
+    SharedStream streamOf(long copy) {
+        return Copies.isShared(copy) ? streams.computeIfAbsent(copy, unused -> new SharedStream()) : null;
     }
 
     /** Its cohorts have just been read from the ledger. */

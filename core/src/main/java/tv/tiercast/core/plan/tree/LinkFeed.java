@@ -9,10 +9,11 @@ import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.core.plan.solve.Preference;
 
-/** What one link carries of one channel, and for whom. Sets of tiers are bit masks. */
+/** What one link carries of one channel in one of its {@link Copies}, and for whom. Sets of tiers are bit masks. */
 final class LinkFeed {
     final FedChannel channel;
     final int link;
+    final long copy;
     final @Nullable LinkFeed above;
     final List<LinkFeed> branches = new ArrayList<>(0);
 
@@ -37,7 +38,8 @@ final class LinkFeed {
     /** The same, as the link's floors have last counted it. */
     private long countedTiersByRank;
 
-    LinkFeed(FedChannel channel, int link, @Nullable LinkFeed above) {
+    LinkFeed(FedChannel channel, int link, long copy, @Nullable LinkFeed above) {
+        this.copy = copy;
         this.channel = channel;
         this.link = link;
         this.above = above;
@@ -60,6 +62,15 @@ final class LinkFeed {
 
     long tiersByRank() {
         return tiersByRank;
+    }
+
+    /** Its {@link #tiersByRank} if all were on one tier. */
+    long tiersByRankOn(int tier) {
+        long byRank = 0;
+        for (int rank = 0; rank < Priorities.COUNT; rank++) {
+            byRank |= (char) (tiersByRank >>> (rank * Ladder.MAX_TIERS)) == 0 ? 0 : bit(rank, tier);
+        }
+        return byRank;
     }
 
     static long bit(int rank, int tier) {

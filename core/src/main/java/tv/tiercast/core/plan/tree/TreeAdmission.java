@@ -92,6 +92,9 @@ final class TreeAdmission {
 
     /** The tier that it holds, and then the channel's open ones and its lowest, the cheapest first. */
     private List<Integer> tiersInTurn(TreeCohort asker, int heldTier, int keptLevel) {
+        if (asker.stream != null && asker.stream.tier() != Preference.PARKED) {
+            return tiersDownFrom(asker.stream.tier(), asker);
+        }
         int held = asker.wish.accepts(heldTier) ? 1 << heldTier : 0;
         int tiers = held | asker.lowestOption() | (asker.wish.options() & asker.feed.channel.uplink.tiers());
         return IntStream.range(0, Ladder.MAX_TIERS)
@@ -100,6 +103,18 @@ final class TreeAdmission {
                 .sorted(Comparator.comparingDouble(
                                 (Integer tier) -> tier == heldTier ? -1 : costOf(asker, tier, keptLevel))
                         .thenComparingLong(asker.wish::penalty))
+                .toList();
+    }
+
+    /**
+     * The access node gives a box its channel's stream whether or not it is admitted. So a stream that does not fit the newcomer's line or
+     * links is lowered, for all its boxes and whatever their priorities.
+     */
+    private static List<Integer> tiersDownFrom(int streamsTier, TreeCohort asker) {
+        int tiers = (asker.options() & ((2 << streamsTier) - 1)) | asker.lowestOption();
+        return IntStream.iterate(Ladder.MAX_TIERS - 1, tier -> tier >= 0, tier -> tier - 1)
+                .filter(tier -> (tiers >> tier & 1) != 0)
+                .boxed()
                 .toList();
     }
 
@@ -122,8 +137,8 @@ final class TreeAdmission {
             if (obstacle == null) {
                 return null;
             }
-            ofLowest = 1 << tier == asker.lowestOption() ? obstacle : ofLowest;
             plan.undo(mark);
+            ofLowest = 1 << tier == asker.lowestOption() ? obstacle : ofLowest;
         }
         return ofLowest;
     }

@@ -2,11 +2,14 @@ package tv.tiercast.core.plan.tree;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.plan.solve.Preference;
 
 /** The viewers of one channel behind one last link that no rule tells apart. They move together, since a group costs once. */
 final class TreeCohort {
     final LinkFeed feed;
+    final long copy;
+    final @Nullable SharedStream stream;
     final int rank;
 
     /** What it receives now, as a seat has it. */
@@ -38,7 +41,9 @@ final class TreeCohort {
     /** Its viewer has left, or has another cohort now. */
     boolean gone;
 
-    TreeCohort(LinkFeed feed, int rank, int heldKbps, int firstTier, Preference wish, Preference claim) {
+    TreeCohort(LinkFeed feed, long copy, int rank, int heldKbps, int firstTier, Preference wish, Preference claim) {
+        this.copy = copy;
+        this.stream = feed.channel.streamOf(copy);
         this.feed = feed;
         this.rank = rank;
         this.heldKbps = heldKbps;
@@ -48,8 +53,19 @@ final class TreeCohort {
         this.claim = claim;
     }
 
+    /** Its own, as far as those that share its stream have them too. */
+    int options() {
+        int common = stream == null ? 0 : wish.options() & stream.options();
+        return common == 0 ? wish.options() : common;
+    }
+
     int lowestOption() {
-        return Integer.lowestOneBit(wish.options());
+        return Integer.lowestOneBit(options());
+    }
+
+    /** Whether it has been lowered, and no further than the other lines of its stream call for. */
+    boolean isHeldByMates() {
+        return stream != null && tier != Preference.PARKED && tier < firstTier && tier == stream.optionNear(firstTier);
     }
 
     /** 0 on the slate. */

@@ -30,8 +30,9 @@ public final class TreeCut {
             if (ladder != null && kbps > 0) {
                 int rank = ladder.rankOf(table.rank(slot));
                 Preference wish = cache.preference(ladder, devices[table.deviceIndex(slot)], kbps, 0, rank);
-                cohorts[slot] =
-                        plan.add(plan.feed(ladder, table.link(slot)), rank, kbps, ladder.tierOf(kbps), wish, wish);
+                long copy = table.copy(slot);
+                cohorts[slot] = plan.add(
+                        plan.feed(ladder, table.link(slot), copy), copy, rank, kbps, ladder.tierOf(kbps), wish, wish);
             }
         }
 

@@ -4,7 +4,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
+import tv.tiercast.core.ledger.Copies;
 import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.lineup.Ladder;
@@ -53,17 +56,22 @@ final class TreePlan {
         }
     }
 
-    /** It is made if need be, with those above it. */
+    /** That of the multicast groups themselves. */
     LinkFeed feed(Ladder ladder, int link) {
-        long key = (long) link << Character.SIZE | ladder.number();
+        return feed(ladder, link, Copies.MULTICAST);
+    }
+
+    /** It is made if need be, with those above it. The uplink has one for all {@link Copies}. */
+    LinkFeed feed(Ladder ladder, int link, long copy) {
+        long key = keyOf(ladder, link, copy);
         LinkFeed feed = feeds.get(key);
         if (feed == null) {
             if (link == LinkTree.UPLINK) {
                 feed = new FedChannel(ladder).uplink;
                 channels.add(feed.channel);
             } else {
-                LinkFeed above = feed(ladder, tree.parent(link));
-                feed = new LinkFeed(above.channel, link, above);
+                LinkFeed above = feed(ladder, tree.parent(link), copy);
+                feed = new LinkFeed(above.channel, link, copy, above);
                 above.branches.add(feed);
             }
             feeds.put(key, feed);
@@ -72,29 +80,40 @@ final class TreePlan {
         return feed;
     }
 
+    private static long keyOf(Ladder ladder, int link, long copy) {
+        return ((long) link << Character.SIZE | ladder.number()) ^ (link == LinkTree.UPLINK ? 0 : copy);
+    }
+
     List<LinkFeed> feedsOn(int link) {
         return feedsByLink.get(link);
     }
 
     /** Adds a viewer to the cohort of its like, before anyone has moved or has been added {@link #addAlone alone}. */
     @SuppressWarnings("ReferenceEquality") // a cache shares equal preferences, and a miss only splits a cohort
-    TreeCohort add(LinkFeed feed, int rank, int heldKbps, int tier, Preference wish, Preference claim) {
+    TreeCohort add(LinkFeed feed, long copy, int rank, int heldKbps, int tier, Preference wish, Preference claim) {
         for (int i = 0; i < feed.own.size(); i++) {
             TreeCohort cohort = feed.own.get(i);
-            if (cohort.wish == wish && cohort.heldKbps == heldKbps && cohort.claim == claim && cohort.rank == rank) {
+            if (cohort.wish == wish
+                    && cohort.heldKbps == heldKbps
+                    && cohort.claim == claim
+                    && cohort.rank == rank
+                    && cohort.copy == copy) {
                 cohort.viewers++;
                 return cohort;
             }
         }
-        return addAlone(feed, rank, heldKbps, tier, wish, claim);
+        return addAlone(feed, copy, rank, heldKbps, tier, wish, claim);
     }
 
     /** Only on the slate may one be added after a {@link #mark} that is then returned to. */
-    TreeCohort addAlone(LinkFeed last, int rank, int heldKbps, int tier, Preference wish, Preference claim) {
-        TreeCohort cohort = new TreeCohort(last, rank, heldKbps, tier, wish, claim);
+    TreeCohort addAlone(LinkFeed last, long copy, int rank, int heldKbps, int tier, Preference wish, Preference claim) {
+        TreeCohort cohort = new TreeCohort(last, copy, rank, heldKbps, tier, wish, claim);
         cohort.viewers = 1;
         cohort.entitled = tier;
         last.own.add(cohort);
+        if (cohort.stream != null) {
+            cohort.stream.cohorts.add(cohort);
+        }
         for (LinkFeed feed = last; feed != null; feed = feed.above) {
             feed.behind.add(cohort);
         }
@@ -113,10 +132,10 @@ final class TreePlan {
         }
         cohort.viewers--;
         cohort.members.rem(viewer);
-        TreeCohort single =
-                addAlone(cohort.feed, cohort.rank, cohort.heldKbps, cohort.firstTier, cohort.wish, cohort.claim);
+        TreeCohort single = addAlone(
+                cohort.feed, cohort.copy, cohort.rank, cohort.heldKbps, cohort.firstTier, cohort.wish, cohort.claim);
         single.members.add(viewer);
-        move(single, cohort.tier, cohort.regrouped);
+        moveAlone(single, cohort.tier, cohort.regrouped);
         single.entitled = cohort.entitled;
         return single;
     }
@@ -125,9 +144,35 @@ final class TreePlan {
     void empty(FedChannel channel) {
         if (!channel.uplink.behind.isEmpty()) {
             channel.uplink.behind.forEach(cohort -> place(cohort, Preference.PARKED));
+            dropCopies(channel);
             channel.uplink.forgetCohorts();
             claimants.removeIf(cohort -> cohort.feed.channel.equals(channel));
             channel.version = ++versions;
+        }
+    }
+
+    /** A relay's streams come and go with their viewers, so their feeds would pile up. */
+    private void dropCopies(FedChannel channel) {
+        BitSet links = new BitSet();
+        for (TreeCohort cohort : channel.uplink.behind) {
+            for (LinkFeed feed = cohort.feed; feed.above != null && feed.copy != Copies.MULTICAST; feed = feed.above) {
+                feeds.remove(keyOf(channel.ladder, feed.link, feed.copy));
+                links.set(feed.link);
+            }
+        }
+        Predicate<LinkFeed> dropped = feed ->
+                feed.channel.equals(channel) && !feed.equals(feeds.get(keyOf(channel.ladder, feed.link, feed.copy)));
+        links.stream().forEach(link -> feedsByLink.get(link).removeIf(dropped));
+        channel.uplink.branches.removeIf(feed -> feed.copy != Copies.MULTICAST && dropped.test(feed));
+        channel.streams.clear();
+    }
+
+    /** Puts the boxes of each of a channel's shared streams on one tier, which all their lines can carry. */
+    void joinStreams(FedChannel channel) {
+        for (SharedStream stream : channel.streams.values()) {
+            if (stream.tier() != Preference.PARKED) {
+                moveAll(stream, stream.optionNear(stream.tier()), true);
+            }
         }
     }
 
@@ -148,7 +193,23 @@ final class TreePlan {
         countFloors();
     }
 
+    /** Those that share its stream go with it, except to the slate. */
     void move(TreeCohort cohort, int tier, boolean regrouped) {
+        moveAlone(cohort, tier, regrouped);
+        if (cohort.stream != null && tier != Preference.PARKED) {
+            moveAll(cohort.stream, tier, regrouped);
+        }
+    }
+
+    private void moveAll(SharedStream stream, int tier, boolean regrouped) {
+        for (TreeCohort mate : stream.cohorts) {
+            if (mate.tier != Preference.PARKED && mate.tier != tier && mate.wish.accepts(tier)) {
+                moveAlone(mate, tier, regrouped);
+            }
+        }
+    }
+
+    private void moveAlone(TreeCohort cohort, int tier, boolean regrouped) {
         FedChannel channel = cohort.feed.channel;
         moves.add(new Move(cohort, cohort.tier, tier, cohort.entitled, cohort.regrouped, channel.version));
         place(cohort, tier);
@@ -213,6 +274,9 @@ final class TreePlan {
     void countClaims(boolean counted) {
         for (TreeCohort cohort : claimants) {
             cohort.wish = counted ? cohort.claim : cohort.ownWish;
+            if (cohort.stream != null) {
+                cohort.stream.noteChange();
+            }
             cohort.feed.channel.version = (counted ? -1 : 1) * Math.abs(cohort.feed.channel.version);
         }
     }
@@ -256,6 +320,9 @@ final class TreePlan {
             if (wasCounted && !feed.isCounted()) {
                 uncounted.add(feed);
             }
+        }
+        if (cohort.stream != null && (tier == Preference.PARKED || cohort.tier == Preference.PARKED)) {
+            cohort.stream.noteChange();
         }
         cohort.tier = tier;
     }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Copies;
 import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.solve.Levels;
@@ -137,8 +138,8 @@ final class TreeRaising {
             return 0;
         }
         return cohort.tier == Preference.PARKED
-                ? cohort.lowestOption() | (cohort.wish.options() & cohort.feed.tiers())
-                : preferenceOf(cohort).betterThan(cohort.tier);
+                ? cohort.lowestOption() | (cohort.options() & cohort.feed.tiers())
+                : preferenceOf(cohort).betterThan(cohort.tier) & cohort.options();
     }
 
     private Preference preferenceOf(TreeCohort cohort) {
@@ -250,7 +251,8 @@ final class TreeRaising {
 
     /** Weighs one link, and returns the tiers that its ranks would have. */
     private long weighOn(LinkFeed feed, int tier, int left, int[] cohortsByTier) {
-        long after = feed.tiersByRank() | LinkFeed.bit(rank, tier);
+        long after =
+                (Copies.isShared(feed.copy) ? feed.tiersByRankOn(tier) : feed.tiersByRank()) | LinkFeed.bit(rank, tier);
         for (int rest = left; rest != 0; rest &= rest - 1) {
             int from = Integer.numberOfTrailingZeros(rest);
             after &= cohortsByTier[from] == feed.cohorts(from, rank) ? ~LinkFeed.bit(rank, from) : -1;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Copies;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.Decision;
@@ -57,6 +58,7 @@ public final class TreeRationing {
 
     /** Fits every link, follows viewers' own links down, and resumes the parked. Returns whether that has moved anyone. */
     public boolean settle() {
+        changed.forEach(plan::joinStreams);
         shedding.fitAll();
         raising.restore();
         return movesAnyone();
@@ -109,7 +111,8 @@ public final class TreeRationing {
         if (draft.misusesLine()) {
             return null;
         }
-        denied |= !raising.shortLinks().isEmpty() || anyCohort(cohort -> cohort.hasLost() && !cohort.regrouped);
+        denied |= !raising.shortLinks().isEmpty()
+                || anyCohort(cohort -> cohort.hasLost() && !cohort.regrouped && !cohort.isHeldByMates());
         MoveReasons reasons = new MoveReasons(favouredRank, holds.isWave());
         if (reviewed) {
             holds.reviewed(draft, denied, false, false);
@@ -179,14 +182,19 @@ public final class TreeRationing {
         Seat seat = draft.seatFor(request);
         TreeCohort former = survey.singleOut(draft, present);
         int link = plan.tree.linkOf(request.getTicket().getPort());
+        long copy = Copies.of(request.getViewer(), request.getTicket());
         Ladder ladder = draft.lineup.ladder(seat.channel);
         if (ladder == null || draft.keepsPlace(request)) {
-            replace(present, former, seat, ladder, link);
+            replace(present, former, seat, ladder == null ? null : plan.feed(ladder, link, copy), copy);
             return;
         }
+        LinkFeed feed = plan.feed(ladder, link, copy);
+        SharedStream stream = feed.channel.streamOf(copy);
+        if (stream != null && stream.tier() != Preference.PARKED) {
+            draft.admitUnmeasuredTo(seat, ladder.kbps(stream.tier()));
+        }
         draft.classify(seat, ladder);
-        TreeCohort asker =
-                plan.addAlone(plan.feed(ladder, link), seat.rank, 0, Preference.PARKED, seat.hope(), seat.hope());
+        TreeCohort asker = plan.addAlone(feed, copy, seat.rank, 0, Preference.PARKED, seat.hope(), seat.hope());
         TreeAdmission.Obstacle obstacle = admission.admit(seat, asker, former, frugal);
         if (obstacle == null) {
             favouredRank = Math.min(favouredRank, seat.rank);
@@ -211,14 +219,15 @@ public final class TreeRationing {
     }
 
     /** A leave, or another priority or port for a viewer that keeps its place. Neither can be refused. */
-    private void replace(Seat present, @Nullable TreeCohort former, Seat seat, @Nullable Ladder ladder, int link) {
+    private void replace(Seat present, @Nullable TreeCohort former, Seat seat, @Nullable LinkFeed feed, long copy) {
         if (former != null) {
             plan.move(former, Preference.PARKED, false);
             former.gone = true;
         }
         draft.replace(present, seat);
-        if (ladder != null) {
-            admitted.put(seat, survey.enter(draft, seat, ladder, link, true));
+        if (feed != null) {
+            admitted.put(seat, survey.enter(draft, seat, feed, copy, true));
+            plan.joinStreams(feed.channel);
             shedding.fitAll();
         }
         raising.restore();
@@ -229,6 +238,8 @@ public final class TreeRationing {
         Seat.Cause cause;
         if (cohort.tier == cohort.firstTier) {
             cause = Seat.Cause.OWN;
+        } else if (cohort.isHeldByMates()) {
+            cause = Seat.Cause.MATES;
         } else if (cohort.hasLost()) {
             cause = cohort.regrouped && cohort.tier != Preference.PARKED ? Seat.Cause.GROUPS : Seat.Cause.BUDGET;
         } else {

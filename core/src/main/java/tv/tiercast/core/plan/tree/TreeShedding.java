@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Copies;
 import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
@@ -191,7 +192,7 @@ final class TreeShedding {
     }
 
     private static int tierApart(TreeCohort cohort, int open) {
-        int lower = cohort.wish.options() & open & ((1 << cohort.tier) - 1);
+        int lower = cohort.options() & open & ((1 << cohort.tier) - 1);
         return 31 - Integer.numberOfLeadingZeros(lower | cohort.lowestOption());
     }
 
@@ -216,7 +217,7 @@ final class TreeShedding {
             int below = (1 << from) - 1;
             for (int to = optionsOfAll[from] & (closes ? open : open | below) & ~(1 << from); to != 0; to &= to - 1) {
                 int tier = Integer.numberOfTrailingZeros(to);
-                if (rides || !mayAddBelow(feed, from, tier)) {
+                if ((rides && !Copies.isShared(feed.copy)) || !mayAddBelow(feed, from, tier)) {
                     consider(feed, from, tier, 1 << tier, lossByTierAndRank[from], tier * Priorities.COUNT, closes);
                 }
             }
@@ -244,12 +245,20 @@ final class TreeShedding {
         }
         for (int i = 0; i < feed.behind.size(); i++) {
             TreeCohort cohort = feed.behind.get(i);
+            if (cohort.tier != Preference.PARKED) {
+                viewersByRank[cohort.tier][cohort.rank] += cohort.viewers;
+            }
+        }
+        // A shared stream also changes for its boxes behind other links.
+        SharedStream stream = feed.channel.streamOf(feed.copy);
+        List<TreeCohort> moved = stream == null ? feed.behind : stream.cohorts;
+        for (int i = 0; i < moved.size(); i++) {
+            TreeCohort cohort = moved.get(i);
             int from = cohort.tier;
             if (from != Preference.PARKED) {
-                int options = cohort.wish.options();
+                int options = cohort.options();
                 optionsOfAll[from] &= options;
                 optionsOfAny[from] |= options;
-                viewersByRank[from][cohort.rank] += cohort.viewers;
                 for (int to = options & (open | ((1 << from) - 1)); to != 0; to &= to - 1) {
                     int tier = Integer.numberOfTrailingZeros(to);
                     lossByTierAndRank[from][tier * Priorities.COUNT + cohort.rank] += lossOn(cohort, tier);

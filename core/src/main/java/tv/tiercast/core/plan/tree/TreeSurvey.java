@@ -59,8 +59,7 @@ public final class TreeSurvey {
     @Nullable
     TreeCohort singleOut(Draft draft, Seat present) {
         Ladder ladder = draft.lineup.ladder(present.channel);
-        List<TreeCohort> cohorts =
-                ladder == null ? List.of() : plan.feed(ladder, linkAt(draft.ledger, present.slot())).own;
+        List<TreeCohort> cohorts = ladder == null ? List.of() : feedAt(ladder, draft.ledger, present.slot()).own;
         for (TreeCohort cohort : cohorts) {
             if (cohort.members.contains(present.viewer)) {
                 return plan.singleOut(cohort, present.viewer);
@@ -70,16 +69,17 @@ public final class TreeSurvey {
     }
 
     /** One whose tier is no longer an option starts on its best. */
-    TreeCohort enter(Draft draft, Seat seat, Ladder ladder, int link, boolean alone) {
+    TreeCohort enter(Draft draft, Seat seat, LinkFeed feed, long copy, boolean alone) {
+        Ladder ladder = feed.channel.ladder;
         draft.classify(seat, ladder);
         Preference wish = seat.hope();
         int held = seat.heldTier();
         int tier = seat.kbps() == 0 ? Preference.PARKED : wish.accepts(held) ? held : wish.bestOf(wish.options(), held);
         Preference claim = SilentViewerClaims.keepsClaim(draft, seat) ? draft.wishWithoutCeiling(seat, ladder) : wish;
-        LinkFeed feed = plan.feed(ladder, link);
+
         return alone
-                ? plan.addAlone(feed, seat.rank, seat.heldKbps, tier, wish, claim)
-                : plan.add(feed, seat.rank, seat.heldKbps, tier, wish, claim);
+                ? plan.addAlone(feed, copy, seat.rank, seat.heldKbps, tier, wish, claim)
+                : plan.add(feed, copy, seat.rank, seat.heldKbps, tier, wish, claim);
     }
 
     private FedChannel read(Draft draft, Ladder ladder) {
@@ -89,7 +89,7 @@ public final class TreeSurvey {
         plan.empty(channel);
         for (int group = groups.first(ladder.number()); group != Ledger.NONE; group = groups.next(group)) {
             for (int slot = groups.firstMember(group); slot != Ledger.NONE; slot = ledger.nextMember(slot)) {
-                enter(draft, draft.standInAt(slot), ladder, linkAt(ledger, slot), false)
+                enter(draft, draft.standInAt(slot), feedAt(ladder, ledger, slot), ledger.copy(slot), false)
                         .members
                         .add(ledger.viewer(slot));
             }
@@ -98,7 +98,8 @@ public final class TreeSurvey {
         return channel;
     }
 
-    private int linkAt(Ledger ledger, int slot) {
-        return plan.tree.equals(ledger.tree()) ? ledger.link(slot) : plan.tree.linkOf(ledger.port(slot));
+    private LinkFeed feedAt(Ladder ladder, Ledger ledger, int slot) {
+        int link = plan.tree.equals(ledger.tree()) ? ledger.link(slot) : plan.tree.linkOf(ledger.port(slot));
+        return plan.feed(ladder, link, ledger.copy(slot));
     }
 }

@@ -12,6 +12,7 @@ public record Credential(
         long issuedUs,
         long expiresS,
         String port,
+        boolean sharesStream,
         List<String> packages) {
     /** Whether the ledger, which keeps no secret, would take the two for one ticket. They end at the same moment. */
     boolean hasTermOf(Credential other) {

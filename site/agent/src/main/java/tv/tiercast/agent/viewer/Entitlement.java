@@ -33,7 +33,7 @@ record Entitlement(TicketTerm term) {
 
     static Entitlement of(Credential ticket) {
         String port = ticket.port().length() <= StepLimits.MAX_PORT_CHARS ? ticket.port() : "";
-        return of(ticket.priority(), ticket.issuedUs(), ticket.expiresS(), ticket.keyId(), port);
+        return of(ticket.priority(), ticket.issuedUs(), ticket.expiresS(), ticket.keyId(), port, ticket.sharesStream());
     }
 
     /** Null for a viewer that is no member, and has shown no valid ticket. */
@@ -47,7 +47,8 @@ record Entitlement(TicketTerm term) {
                 session.ticketIssuedUs,
                 session.ticketExpiresS,
                 session.ticketKeyId,
-                session.ticketPort);
+                session.ticketPort,
+                session.ticketSharesStream);
     }
 
     /** What a new request is made with. A join starts from its own ticket, whatever was shown before it. */
@@ -156,13 +157,15 @@ record Entitlement(TicketTerm term) {
         return expiresS > 0 ? expiresS : Long.MAX_VALUE;
     }
 
-    private static Entitlement of(Priority priority, long issuedUs, long expiresS, int keyId, String port) {
+    private static Entitlement of(
+            Priority priority, long issuedUs, long expiresS, int keyId, String port, boolean sharesStream) {
         return new Entitlement(TicketTerm.newBuilder()
                 .setPriority(priority)
                 .setIssuedUs(issuedUs)
                 .setExpiresS(expiresS)
                 .setKeyId(keyId)
                 .setPort(port)
+                .setSharesStream(sharesStream)
                 .build());
     }
 }

@@ -177,6 +177,7 @@ public final class Keyring {
                 claims.getIssuedUs(),
                 claims.getExpiresS(),
                 claims.getPort(),
+                claims.getSharesStream(),
                 List.copyOf(claims.getPackagesList()));
     }
 

@@ -135,7 +135,11 @@ final class PriorityKeeper {
                 && !session.isRecorded(term.getIssuedUs(), term.getExpiresS(), term.getKeyId());
         boolean onlyInNote = keyring.members.ticketPriorityOf(session.viewer) != null;
         boolean ownIsRecorded = !onlyInNote && own.priority() == requireNonNullElse(session.ticketPriority, held);
-        if (wanted == held && !renewed && ownIsRecorded && session.ticketPort.equals(term.getPort())) {
+        if (wanted == held
+                && !renewed
+                && ownIsRecorded
+                && session.ticketPort.equals(term.getPort())
+                && session.ticketSharesStream == term.getSharesStream()) {
             // An older ticket that is still in use will count once the newest has expired.
             Credential inUse = session.provenTicket();
             return inUse == null || keyring.expired(inUse) || own.equals(Entitlement.of(inUse));

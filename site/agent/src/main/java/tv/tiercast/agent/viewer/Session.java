@@ -65,6 +65,7 @@ public final class Session extends SessionRow {
     long ticketExpiresS;
     int ticketKeyId;
     String ticketPort = "";
+    boolean ticketSharesStream;
     private boolean ticketRelayed;
     /** Null if an earlier release admitted it. */
     @Nullable
@@ -202,6 +203,7 @@ public final class Session extends SessionRow {
         ticketExpiresS = recorded.getExpiresS();
         ticketKeyId = recorded.getKeyId();
         ticketPort = recorded.getPort();
+        ticketSharesStream = recorded.getSharesStream();
         ticketRelayed = recorded.getRelayed();
         ticketPriority = Priorities.isValid(recorded.getPriority()) ? recorded.getPriority() : null;
         reviewTickets();

@@ -235,6 +235,7 @@ public final class ViewerBriefs {
                 contact.getIssuedUs(),
                 contact.getExpiresS(),
                 contact.getTicketPort(),
+                contact.getSharesStream(),
                 List.copyOf(contact.getPackagesList()));
         ViewerEndpoint briefed = lane.door().endpoint(address, site, session.viewer, ticket);
         ViewerEndpoint known = session.checkInClockId == 0 ? null : session.endpoint();
@@ -266,6 +267,7 @@ public final class ViewerBriefs {
                     .setIssuedUs(ticket.issuedUs())
                     .setExpiresS(ticket.expiresS())
                     .setTicketPort(ticket.port())
+                    .setSharesStream(ticket.sharesStream())
                     .addAllPackages(ticket.packages())
                     .setSecondHand(!session.proven());
         }

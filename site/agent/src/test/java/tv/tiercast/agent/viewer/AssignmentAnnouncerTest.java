@@ -190,7 +190,8 @@ class AssignmentAnnouncerTest {
         Session session = new Session(viewer, 0, new Keyring(0, () -> 0), ticketed -> {});
         session.setTier(1, 0);
         session.offer(
-                new Credential(new DatagramKey(1, 2), Priority.STANDARD, 1, 0, 0, "", List.of()), new ViewerEndpoint() {
+                new Credential(new DatagramKey(1, 2), Priority.STANDARD, 1, 0, 0, "", false, List.of()),
+                new ViewerEndpoint() {
                     @Override
                     public void send(ToViewer message) {
                         told.add(viewer);

@@ -64,7 +64,7 @@ class SealedMovesTest {
 
     private Ledger ledgerOf(int viewers) {
         SiteRecord.Builder record = SiteRecord.newBuilder().setVersion(1);
-        Credential ticket = new Credential(new DatagramKey(1, 2), Priority.BASIC, 1, 0, 0, "", List.of());
+        Credential ticket = new Credential(new DatagramKey(1, 2), Priority.BASIC, 1, 0, 0, "", false, List.of());
         for (long viewer = 1; viewer <= viewers; viewer++) {
             record.addChanges(
                     Change.newBuilder().setViewer(viewer).setChannel(1).setPriority(Priority.BASIC));

@@ -41,7 +41,7 @@ class ViewerUdpPortTest {
                 Address.loopback(0),
                 Reflection.newProxy(Entrance.class, (self, method, arguments) -> null),
                 () -> 1);
-        Credential ticket = new Credential(new DatagramKey(1, 2), Priority.BASIC, 1, 0, 0, "", List.of());
+        Credential ticket = new Credential(new DatagramKey(1, 2), Priority.BASIC, 1, 0, 0, "", false, List.of());
 
         door.endpoint(Address.loopback(9).resolve(), 0, 1, ticket).send(ToViewer.getDefaultInstance());
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.protocol.BoxAddress;
@@ -17,7 +18,6 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.relay.RelayNotes;
 import tv.tiercast.protocol.relay.StreamNote;
 import tv.tiercast.relay.play.ProxyViewer;
-import tv.tiercast.relay.play.Showing;
 import tv.tiercast.relay.play.Showings;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.RecentLines;
@@ -41,11 +41,13 @@ final class BoxLine {
     /** Nobody changes channel faster. A join beyond this is found by the next query, a second later. */
     private static final int JOINS_PER_S = 10;
 
-    final RtpNumbers numbers = new RtpNumbers();
+    final LineOutlet outlet;
 
+    /** As in the ports table. */
     private final String port;
+
     private final LinePorts ports;
-    private final Showings showings;
+
     private final RecentLines logged;
     private final LongSupplier awakeMs;
     private final Map<Integer, LineMembership> byGroup = new LinkedHashMap<>();
@@ -64,10 +66,17 @@ final class BoxLine {
     private long joinSecond;
     private int joinsInSecond;
 
-    BoxLine(String port, LinePorts ports, Showings showings, RecentLines logged, LongSupplier awakeMs) {
+    /** @param node null if it has a port of the bridge to itself */
+    BoxLine(
+            String port,
+            @Nullable AccessNode node,
+            LinePorts ports,
+            Showings showings,
+            RecentLines logged,
+            LongSupplier awakeMs) {
         this.port = port;
         this.ports = ports;
-        this.showings = showings;
+        this.outlet = node != null ? node : new OwnPort(port, ports, showings, () -> screens.size() + MOST_WAITING);
         this.logged = logged;
         this.awakeMs = awakeMs;
     }
@@ -93,7 +102,7 @@ final class BoxLine {
                 byGroup.values().forEach(each -> each.doubt());
             }
             if (isInRollCall(join.version())) {
-                numbers.findBox(address.address().group());
+                outlet.numbers().findBox(address.address().group());
             }
             open(address, nowMs).ifPresent(opened -> opened.onReport(join.host(), join.version()));
             seatWaiting();
@@ -107,7 +116,7 @@ final class BoxLine {
         if (known != null) {
             known.hosts.remove(host);
             known.doubt();
-            known.queryIfDue(ports, port);
+            known.queryIfDue(outlet);
             seatWaiting();
         }
     }
@@ -139,7 +148,7 @@ final class BoxLine {
     }
 
     void writeNotes(RelayNotes.Builder notes) {
-        numbers.writeNotes(port, notes);
+
         screens.stream()
                 .filter(this::awaitsSlowBox)
                 .forEach(screen -> notes.addStreams(noteOfSlowBox(screen.number())));
@@ -166,15 +175,15 @@ final class BoxLine {
                 .mapToInt(LineMembership::queryVersion)
                 .min()
                 .orElse(queryVersion);
-        numbers.tend(byGroup.keySet(), screens.size() + MOST_WAITING);
-        if (ports.flooding().contains(port)) {
+
+        if (ports.flooding().contains(outlet.port())) {
             // Its answers would not be heard, so it keeps what it has, and is asked when the flood is over.
             byGroup.values().forEach(each -> each.believe());
             askAt(nowMs);
             return;
         }
         if (index != 0 && nowMs >= queryAtMs) {
-            ports.query(port, 0, quickQueries > 0 ? QUICK_ANSWER_MS : ANSWER_WITHIN_MS, queryVersion);
+            outlet.queryAll(quickQueries > 0 ? QUICK_ANSWER_MS : ANSWER_WITHIN_MS, queryVersion);
             firstQueryMs = Math.min(firstQueryMs, awakeMs.getAsLong());
             quickQueries = Math.max(0, quickQueries - 1);
             queryAtMs = nowMs + (quickQueries > 0 ? 1_000 : QUERY_EVERY_MS);
@@ -187,7 +196,7 @@ final class BoxLine {
                 end(each);
                 askAt(nowMs);
             } else {
-                each.queryIfDue(ports, port);
+                each.queryIfDue(outlet);
                 if (each.showing.viewer() == null) {
                     tendWaiting(each, nowMs);
                 } else {
@@ -284,8 +293,8 @@ final class BoxLine {
     }
 
     private void followPort(long nowMs) {
-        if (ports.indexOf(port) != index) {
-            index = ports.indexOf(port);
+        if (ports.indexOf(outlet.port()) != index) {
+            index = ports.indexOf(outlet.port());
             endAll();
             askAt(nowMs);
         }
@@ -310,14 +319,7 @@ final class BoxLine {
 
     private Optional<LineMembership> open(BoxAddress address, long nowMs) {
         try {
-            Showing showing = showings.open(
-                    address.channel(),
-                    ports.open(
-                            port,
-                            address,
-                            () -> lineKbps,
-                            numbers.of(address.address().group())));
-            LineMembership opened = new LineMembership(address, showing, awakeMs);
+            LineMembership opened = new LineMembership(address, outlet.open(address, () -> lineKbps), awakeMs);
             byGroup.put(address.address().group(), opened);
             return Optional.of(opened);
         } catch (OperationFailedException e) {
@@ -330,7 +332,7 @@ final class BoxLine {
 
     private void end(LineMembership ended) {
         byGroup.values().remove(ended);
-        showings.close(ended.showing);
+        ended.showing.close();
     }
 
     /** The newest join comes first, since a box that is zapping wants only that one. */

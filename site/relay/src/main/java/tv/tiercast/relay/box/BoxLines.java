@@ -2,9 +2,13 @@ package tv.tiercast.relay.box;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Table;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.client.ViewerPort;
 import tv.tiercast.protocol.BoxAddress;
+import tv.tiercast.protocol.GroupAddress;
+import tv.tiercast.protocol.PackedPorts;
 import tv.tiercast.protocol.relay.BoxList;
 import tv.tiercast.protocol.relay.BoxRow;
 import tv.tiercast.protocol.relay.RelayNotes;
@@ -38,6 +44,13 @@ public final class BoxLines {
     private final Supplier<Map<Integer, BoxAddress>> addresses;
     private final RecentLines logged = new RecentLines();
     private final Map<String, BoxLine> lines = new LinkedHashMap<>();
+
+    /** By the bridge's port. */
+    private final Map<String, LineOutlet> outlets = new LinkedHashMap<>();
+
+    /** The lines behind access nodes, by the bridge's port and a box's address. */
+    private final Table<String, Integer, BoxLine> homes = HashBasedTable.create();
+
     private final Map<Long, BoxLine> lineOfViewer = new HashMap<>();
 
     /** Also those whose rows are gone, until they have left. */
@@ -61,29 +74,53 @@ public final class BoxLines {
     public void setRows(BoxList list) {
         ListMultimap<String, ProxyViewer> byPort = LinkedListMultimap.create();
         Map<String, Integer> rates = new HashMap<>();
+        SetMultimap<String, Integer> hosts = HashMultimap.create();
         for (BoxRow row : list.getRowsList()) {
             Ticket ticket = Ticket.parse(row.getTicket());
             byPort.put(ticket.claims().getPort(), screenFor(ticket, row.getDevice()));
             rates.merge(ticket.claims().getPort(), row.getLineKbps(), Math::max);
+            if (row.getAddress() != 0) {
+                hosts.put(ticket.claims().getPort(), row.getAddress());
+            }
         }
         Map<String, BoxLine> gone = Maps.filterKeys(lines, port -> !rates.containsKey(port));
         gone.values().forEach(BoxLine::endAll);
         gone.clear();
         lineOfViewer.clear();
+        homes.clear();
+        Map<String, LineOutlet> earlier = Map.copyOf(outlets);
+        outlets.clear();
         for (String port : byPort.keySet()) {
-            BoxLine line =
-                    lines.computeIfAbsent(port, added -> new BoxLine(port, ports, showings, logged, stalls::awakeMs));
+            BoxLine line = lines.computeIfAbsent(
+                    port,
+                    added -> new BoxLine(
+                            port,
+                            hosts.containsKey(port) ? nodeOf(port, earlier) : null,
+                            ports,
+                            showings,
+                            logged,
+                            stalls::awakeMs));
             line.setScreens(List.copyOf(byPort.get(port)), rates.getOrDefault(port, 0));
             byPort.get(port).forEach(screen -> lineOfViewer.put(screen.number(), line));
+            outlets.put(line.outlet.port(), line.outlet);
+            hosts.get(port).forEach(host -> homes.put(line.outlet.port(), host, line));
         }
+        ports.setAccessNodes(Map.copyOf(Maps.transformValues(homes.rowMap(), Map::size)));
+    }
+
+    private AccessNode nodeOf(String home, Map<String, LineOutlet> earlier) {
+        String port = PackedPorts.interfaceOf(home);
+        return outlets.getOrDefault(port, earlier.get(port)) instanceof AccessNode known
+                ? known
+                : new AccessNode(port, ports, showings, loop::nowMs);
     }
 
     /** Goes on with the last relay's streams. What has changed since its notes, the first queries find. */
     public void resume(RelayNotes notes) {
         for (RtpNote note : notes.getRtpList()) {
-            BoxLine line = lines.get(note.getPort());
-            if (line != null) {
-                line.numbers.resume(note);
+            LineOutlet outlet = outlets.get(note.getPort());
+            if (outlet != null) {
+                outlet.numbers().resume(note);
             }
         }
         for (StreamNote note : notes.getStreamsList()) {
@@ -110,6 +147,7 @@ public final class BoxLines {
 
     public RelayNotes notes() {
         RelayNotes.Builder notes = RelayNotes.newBuilder();
+        outlets.forEach((port, outlet) -> outlet.numbers().writeNotes(port, notes));
         lines.values().forEach(line -> line.writeNotes(notes));
         return notes.build();
     }
@@ -119,8 +157,9 @@ public final class BoxLines {
     }
 
     public void onReport(String port, List<IgmpRecord> records) {
-        BoxLine line = lines.get(port);
+        boolean hasHomes = homes.containsRow(port);
         for (IgmpRecord record : records) {
+            BoxLine line = hasHomes ? homes.get(port, record.host()) : lines.get(port);
             BoxAddress address = addresses.get().get(record.group());
             if (address == null) {
                 continue;
@@ -130,7 +169,11 @@ public final class BoxLines {
             } else if (line != null) {
                 line.onLeave(record.host(), record.group(), loop.nowMs());
             } else if (record.joins() && logged.admit("unlisted " + port, loop.nowMs())) {
-                LOG.info("{} was refused channel {}: the ports table gives it no igmp_device", port, address.channel());
+                LOG.info(
+                        "{} was refused channel {}: the ports table gives it no {}",
+                        hasHomes ? GroupAddress.formatSource(record.host()) + " behind " + port : port,
+                        address.channel(),
+                        hasHomes ? "home by that igmp_address" : "igmp_device");
             }
         }
     }
@@ -139,6 +182,7 @@ public final class BoxLines {
     public void tend() {
         long nowMs = loop.nowMs();
         lines.values().forEach(line -> line.tend(addresses.get(), nowMs));
+        outlets.values().forEach(outlet -> outlet.tend(nowMs));
         screens.values().forEach(ProxyViewer::tend);
         screens.values().removeIf(screen -> screen.isIdle() && !lineOfViewer.containsKey(screen.number()));
     }

@@ -4,7 +4,6 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import tv.tiercast.protocol.BoxAddress;
-import tv.tiercast.relay.play.Showing;
 
 /** A line's interest in one of the boxes' addresses. */
 final class LineMembership {
@@ -19,7 +18,7 @@ final class LineMembership {
     private static final long SLOW_HOST_MS = 10_000;
 
     final BoxAddress address;
-    final Showing showing;
+    final LineOutlet.Stream showing;
 
     /** Those that have reported and not left. In IGMPv2 others may keep quiet, and one may leave without a word. */
     final Set<Integer> hosts = new LinkedHashSet<>();
@@ -33,7 +32,7 @@ final class LineMembership {
     private int version = 3;
     private long versionUntilMs;
 
-    LineMembership(BoxAddress address, Showing showing, LongSupplier awakeMs) {
+    LineMembership(BoxAddress address, LineOutlet.Stream showing, LongSupplier awakeMs) {
         this.address = address;
         this.showing = showing;
         this.awakeMs = awakeMs;
@@ -80,9 +79,9 @@ final class LineMembership {
         }
     }
 
-    void queryIfDue(LinePorts ports, String port) {
+    void queryIfDue(LineOutlet outlet) {
         if (doubted && awakeMs.getAsLong() >= queryAtMs) {
-            ports.query(port, address.address().group(), DOUBT_QUERY_MS - 100, queryVersion());
+            outlet.query(address.address().group(), !hosts.isEmpty(), DOUBT_QUERY_MS - 100, queryVersion());
             queryAtMs = awakeMs.getAsLong() + DOUBT_QUERY_MS;
         }
     }

@@ -1,6 +1,7 @@
 package tv.tiercast.relay.box;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
@@ -20,6 +21,9 @@ public interface LinePorts {
 
     /** Whether the lines' RTCP is answered. Only the relay that serves does that. */
     void setRepairing(boolean on);
+
+    /** The ports that lead to access nodes, with the number of boxes behind each. Those may say more before it counts as a flood. */
+    void setAccessNodes(Map<String, Integer> boxesByPort);
 
     /** 0 while the port is missing or has no carrier. It is another number if the port has been replaced. */
     int indexOf(String port);

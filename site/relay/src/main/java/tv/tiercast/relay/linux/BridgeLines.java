@@ -8,6 +8,7 @@ import com.sun.jna.LastErrorException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
@@ -45,6 +46,7 @@ public final class BridgeLines implements LinePorts {
     private final QueueDrops queues = new QueueDrops();
     private final Senders senders = new SendThreads(Runtime.getRuntime().availableProcessors());
     private volatile BridgeView.Indexes indexes;
+    private volatile Map<String, Integer> accessNodes = Map.of();
     /** The one that streams are sent from; 0 if there is none. */
     private volatile int ownAddress;
 
@@ -56,12 +58,13 @@ public final class BridgeLines implements LinePorts {
             throw new OperationFailedException("there is no bridge " + bridge + " with a port " + uplink);
         }
         ring = new PacketRing(indexes.uplink());
-        igmp = new IgmpSocket();
+        igmp = new IgmpSocket(this::boxesAt);
         ownAddress = findOwnAddress();
         BridgeView ownView = new BridgeView(bridge, uplink);
         rtcp = new RtcpDesk(
                 index -> indexes.lines().inverse().get(index),
-                Suppliers.memoizeWithExpiration(() -> entriesOf(ownView), ENTRIES_LAST));
+                Suppliers.memoizeWithExpiration(() -> entriesOf(ownView), ENTRIES_LAST),
+                this::boxesAt);
         rtcp.addTarget(ownAddress);
         rtcp.start();
         surveyor.every(1, SECONDS, this::survey);
@@ -121,6 +124,16 @@ public final class BridgeLines implements LinePorts {
     }
 
     @Override
+    public void setAccessNodes(Map<String, Integer> boxesByPort) {
+        accessNodes = boxesByPort;
+    }
+
+    private int boxesAt(int index) {
+        String port = indexes.lines().inverse().get(index);
+        return port == null ? 0 : accessNodes.getOrDefault(port, 0);
+    }
+
+    @Override
     public int indexOf(String port) {
         return indexes.lines().getOrDefault(port, 0);
     }
@@ -153,8 +166,13 @@ public final class BridgeLines implements LinePorts {
                 ? new BoxRepair(
                         rtcp.repairsOf(index), ThreadLocalRandom.current().nextInt())
                 : null;
-        LineStream stream =
-                new LineStream(() -> new LineSocket(index, address.address()), packer, lineKbps, drops, repair);
+        LineStream stream = new LineStream(
+                () -> new LineSocket(index, address.address()),
+                packer,
+                lineKbps,
+                drops,
+                repair,
+                accessNodes.containsKey(port));
         if (address.rtp()) {
             rtcp.addTarget(address.address().source());
             stream.whenClosed(rtcp.register(index, address.address().group(), stream));

@@ -6,6 +6,7 @@ import com.sun.jna.LastErrorException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.linux.IgmpPackets;
@@ -31,8 +32,12 @@ final class IgmpSocket {
         void onTagged(int interfaceIndex);
     }
 
-    private final LineTap tap = new LineTap(PacketFilter::igmpExceptFrom, MOST_PER_SECOND);
+    private final LineTap tap;
     private final ByteBuffer query = ByteBuffer.allocateDirect(64);
+
+    IgmpSocket(IntUnaryOperator boxesAt) {
+        tap = new LineTap(PacketFilter::igmpExceptFrom, MOST_PER_SECOND, boxesAt);
+    }
 
     void listen(Hearer hearer) {
         tap.listen("igmp", (index, packet) -> read(index, packet, hearer));

@@ -29,6 +29,7 @@ final class LineStream implements StreamSink {
     private final IntSupplier lineKbps;
     private final StreamDrops drops;
     private final @Nullable BoxRepair repair;
+    private final boolean shared;
     private Runnable onClose = () -> {};
     private @Nullable LineSocket socket;
     private @Nullable String failure;
@@ -39,13 +40,18 @@ final class LineStream implements StreamSink {
     private long takenBytes;
     private long measuredMs = nowMs();
 
-    /** @param repair null unless it is in RTP */
+    /**
+     * @param repair null unless it is in RTP
+     * @param shared many homes get it, so what one of them has lost is no measure of it
+     */
     LineStream(
             Supplier<LineSocket> sockets,
             DatagramPacker packer,
             IntSupplier lineKbps,
             StreamDrops drops,
-            @Nullable BoxRepair repair) {
+            @Nullable BoxRepair repair,
+            boolean shared) {
+        this.shared = shared;
         this.sockets = sockets;
         this.packer = packer;
         this.lineKbps = lineKbps;
@@ -124,7 +130,8 @@ final class LineStream implements StreamSink {
         offeredBytes = 0;
         takenBytes = 0;
         interrupted = failure != null;
-        return repair == null ? seen : repair.complete(seen, nowMs);
+        Measurement withReports = repair == null ? seen : repair.complete(seen, nowMs);
+        return shared ? seen : withReports;
     }
 
     @Override

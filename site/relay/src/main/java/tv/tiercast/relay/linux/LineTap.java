@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.linux.PacketFilter;
@@ -21,6 +22,9 @@ final class LineTap {
     private static final Logger LOG = LoggerFactory.getLogger(LineTap.class);
     private static final long PERIOD_NANOS = SECONDS.toNanos(1);
     private static final int MUTED_PERIODS = 5;
+
+    /** So many boxes behind an access node may say as much as one whole line. */
+    private static final int BOXES_PER_ALLOWANCE = 25;
 
     interface Reader {
         /** Is shown a packet from its IP header on, and must ask {@link #admits} before it acts on it. */
@@ -37,8 +41,11 @@ final class LineTap {
     private final Map<Integer, Integer> inPeriod = new HashMap<>();
     private final Map<Integer, Integer> mutedPeriods = new HashMap<>();
     private volatile Set<Integer> muted = Set.of();
+    private final IntUnaryOperator boxesAt;
 
-    LineTap(Function<Set<Integer>, PacketFilter> filterWithout, int mostPerSecond) {
+    /** @param boxesAt by interface; 0 unless it leads to an access node */
+    LineTap(Function<Set<Integer>, PacketFilter> filterWithout, int mostPerSecond, IntUnaryOperator boxesAt) {
+        this.boxesAt = boxesAt;
         this.filterWithout = filterWithout;
         this.mostInPeriod = mostPerSecond;
         socket = new PacketSocket(0, filterWithout.apply(Set.of()));
@@ -57,7 +64,8 @@ final class LineTap {
 
     /** Counts so much against the interface, and mutes it if that is too much. */
     boolean admits(int index, int weight) {
-        boolean within = inPeriod.merge(index, weight, Integer::sum) <= mostInPeriod;
+        boolean within = inPeriod.merge(index, weight, Integer::sum)
+                <= mostInPeriod * (1 + boxesAt.applyAsInt(index) / BOXES_PER_ALLOWANCE);
         if (!within) {
             mutedPeriods.put(index, MUTED_PERIODS);
             renewFilter();

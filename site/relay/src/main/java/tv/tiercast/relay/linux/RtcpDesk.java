@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,7 +41,7 @@ final class RtcpDesk implements LineTap.Reader, TierRepair.Lines {
     final TierRepair tiers =
             new TierRepair(this, () -> ThreadLocalRandom.current().nextInt());
     private final Set<Integer> targets = ConcurrentHashMap.newKeySet();
-    private final LineTap tap = new LineTap(muted -> PacketFilter.rtcpExceptFrom(muted, targets), MOST_PER_SECOND);
+    private final LineTap tap;
     private final Map<StreamId, LineStream> streams = new ConcurrentHashMap<>();
     private final Map<Integer, LineRepairs> repairsByLine = new ConcurrentHashMap<>();
     private final Multiset<String> malformed = HashMultiset.create();
@@ -54,7 +55,8 @@ final class RtcpDesk implements LineTap.Reader, TierRepair.Lines {
      * @param portAt null for an interface that is no line
      * @param held what the bridge gives the lines
      */
-    RtcpDesk(IntFunction<@Nullable String> portAt, Supplier<Set<Entry>> held) {
+    RtcpDesk(IntFunction<@Nullable String> portAt, Supplier<Set<Entry>> held, IntUnaryOperator boxesAt) {
+        this.tap = new LineTap(muted -> PacketFilter.rtcpExceptFrom(muted, targets), MOST_PER_SECOND, boxesAt);
         this.portAt = portAt;
         this.held = held;
     }

@@ -1,6 +1,8 @@
 package tv.tiercast.relay.play;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.receive.PacedPlayer;
 import tv.tiercast.client.receive.TierCache;
@@ -9,7 +11,7 @@ import tv.tiercast.protocol.relay.PlayPosition;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.runtime.Loop;
 
-/** One device's stream of one channel: its viewer's tier, or the slate while there is none that gives a picture. */
+/** A stream of one channel, for one device or for all the boxes behind an access node. It has its viewers' tier, or the slate while there is none that gives a picture. */
 public final class Showing {
     /** Longer than a first key frame can take. */
     private static final long FIRST_PICTURE_MS = 3_000;
@@ -24,6 +26,7 @@ public final class Showing {
     private final Loop loop;
     private PacedPlayer player;
     private @Nullable ProxyViewer viewer;
+    private List<ProxyViewer> sharers = List.of();
     private Assignment followed = Assignment.getDefaultInstance();
     private @Nullable TierCache tier;
     private long followedMs;
@@ -54,6 +57,15 @@ public final class Showing {
 
     public @Nullable ProxyViewer viewer() {
         return viewer;
+    }
+
+    /** Follows these viewers in place of one of its own. The caller has them ask for the channel, and may change the list. */
+    public void shareAmong(List<ProxyViewer> viewers) {
+        sharers = viewers;
+    }
+
+    Stream<ProxyViewer> viewers() {
+        return Stream.concat(Stream.ofNullable(viewer), sharers.stream());
     }
 
     public boolean showsSlate() {
@@ -123,9 +135,26 @@ public final class Showing {
         return fresh;
     }
 
+    /** Of several, the one with the lowest tier, which every link on their ways has room for. Failing that, one that has had an answer. */
+    private @Nullable ProxyViewer leader() {
+        ProxyViewer leader = viewer;
+        int lowestKbps = Integer.MAX_VALUE;
+        for (int i = 0; i < sharers.size(); i++) {
+            ProxyViewer sharer = sharers.get(i);
+            boolean admitted = sharer.assignment().getChannel() == channel;
+            int kbps = admitted ? sharer.assignment().getKbps() : 0;
+            if (kbps > 0 ? kbps < lowestKbps : leader == null && (admitted || sharer.refusal() != null)) {
+                leader = sharer;
+                lowestKbps = kbps > 0 ? kbps : lowestKbps;
+            }
+        }
+        return leader;
+    }
+
     private void follow(long nowMs) {
-        boolean admitted = viewer != null && viewer.assignment().getChannel() == channel;
-        Assignment place = viewer != null && admitted ? viewer.assignment() : Assignment.getDefaultInstance();
+        ProxyViewer leader = leader();
+        boolean admitted = leader != null && leader.assignment().getChannel() == channel;
+        Assignment place = leader != null && admitted ? leader.assignment() : Assignment.getDefaultInstance();
         boolean hadTier = followed.getKbps() > 0;
         if (place.getKbps() != followed.getKbps()
                 || place.getAddress() != followed.getAddress()
@@ -138,7 +167,7 @@ public final class Showing {
                 tiers.hasten(place, nowMs);
             }
         }
-        boolean denied = place.getKbps() == 0 && (admitted || hadTier || (viewer != null && viewer.refusal() != null));
+        boolean denied = place.getKbps() == 0 && (admitted || hadTier || (leader != null && leader.refusal() != null));
         if ((denied || nowMs >= slateAtMs) && !player.showsSlate()) {
             TsProgram own = tier == null ? null : tier.program();
             player.showSlate(slates.loop(), own != null ? own : slates.likelyProgram(channel), nowMs);

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
 import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
@@ -87,10 +86,7 @@ public final class Showings {
     public ListMultimap<String, Long> dark() {
         ListMultimap<String, Long> dark = LinkedListMultimap.create();
         for (Showing each : all) {
-            ProxyViewer viewer = each.viewer();
-            if (viewer != null) {
-                each.fault().ifPresent(cause -> dark.put(cause, viewer.number()));
-            }
+            each.fault().ifPresent(cause -> each.viewers().forEach(viewer -> dark.put(cause, viewer.number())));
         }
         return dark;
     }
@@ -100,7 +96,7 @@ public final class Showings {
         long nowMs = loop.nowMs();
         return all.stream()
                 .filter(each -> each.obstacle(nowMs).isPresent())
-                .flatMap(each -> Stream.ofNullable(each.viewer()))
+                .flatMap(Showing::viewers)
                 .map(ProxyViewer::number)
                 .toList();
     }
