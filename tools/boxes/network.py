@@ -29,8 +29,8 @@ def await_that(what: str, test: Callable[[], object], seconds: float = 60) -> No
         time.sleep(0.05)
 
 
-def ip(commands: Sequence[str]) -> None:
-    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+def ip(commands: Sequence[str], enter: str = "") -> None:
+    subprocess.run([*enter.split(), "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
 def set_kernel(setting: str, value: int) -> None:
@@ -66,10 +66,16 @@ class Home(NamedTuple):
         subprocess.run(f"tc qdisc replace dev {self.cable} root tbf rate {kbps}kbit burst 4kb latency 100ms".split(), check=True)
 
 
-def home(number: int) -> Home:
+def new_stack() -> tuple[int, str]:
+    """The process that holds a new network namespace, and what goes before a command that is to run there."""
     holder = subprocess.Popen(["unshare", "--net", "sleep", "3600"]).pid
     await_that("the home has a network", lambda: os.readlink(f"/proc/{holder}/ns/net") != os.readlink("/proc/self/ns/net"))
-    made = Home(f"home{number}", f"10.2.{number}.1", f"nsenter --net=/proc/{holder}/ns/net ")
+    return holder, f"nsenter --net=/proc/{holder}/ns/net "
+
+
+def home(number: int) -> Home:
+    holder, enter = new_stack()
+    made = Home(f"home{number}", f"10.2.{number}.1", enter)
     ip([f"link add {made.cable} up type veth peer name wan netns {holder}", f"addr add {made.gateway}/24 dev {made.cable}"])
     for command in (f"addr add 10.2.{number}.2/24 dev wan", "link set wan up"):
         subprocess.run(f"{made.enter} ip {command}".split(), check=True)
@@ -84,6 +90,7 @@ class Site:
         self.forwarder_flags = "--bridge br0 --uplink up0 --leave-ms 0"
         self.relay_flags = "--channels channels.csv"
         self.agent_flags = ""
+        self.links: list[dict[str, object]] = []  # as in the network's file
         self.ports_flag = "--ports ports.csv"  # without it, that file is uploaded
         self.wrappers: dict[str, list[str]] = {}  # by node: a command that runs it
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
@@ -110,7 +117,8 @@ class Site:
         catalog = [{"number": channel, "name": f"ch{channel}", "tiers": [
             {"kbps": kbps, "height": 360 * (rung + 1), "fps": 25, "codec": "h264",
              "address": f"{HEAD_END}@{tier_group(channel, rung)}:5004"} for rung, kbps in enumerate(tiers_kbps)]} for channel in numbers]
-        (self.folder / "network.yaml").write_text(json.dumps({"sites": [{"site": 0, "uplink_mbps": 10000}], "channels": catalog}, indent=1))
+        entry = {"site": 0, "uplink_mbps": 10000, **({"links": self.links} if self.links else {})}
+        (self.folder / "network.yaml").write_text(json.dumps({"sites": [entry], "channels": catalog}, indent=1))
         (self.folder / "channels.csv").write_text(
             "number,address\n" + "".join(f"{channel},{scheme}{box_group(channel)}:{box_port(channel)}\n" for channel in numbers))
         self.run("keys create keys --controller 127.0.0.1:7100")

@@ -35,7 +35,7 @@ def picture_now(code: int) -> Picture:
     return Picture(time.monotonic(), (code >> NUMBER_BITS) - 1, code % (1 << NUMBER_BITS))
 
 
-def box_player(kind: str, line: int, group: str, port: int, folder: Path) -> "Player":
+def box_player(kind: str, line: int, group: str, port: int, folder: Path, enter: str = "") -> "Player":
     """Each writes what it shows to its standard output."""
     commands = {
         "ffmpeg": f"{FFMPEG} -scan_all_pmts 0 -i udp://{group}:{port}?localaddr={host_of(line)} {FFMPEG_SCREEN}"
@@ -44,7 +44,7 @@ def box_player(kind: str, line: int, group: str, port: int, folder: Path) -> "Pl
                      f" d. ! {QUEUE} ! h264parse ! avdec_h264 max-threads=1 ! videoscale add-borders=false ! videoconvert"
                      f" ! video/x-raw,format=GRAY8,width=160,height=90 ! fdsink sync=true d. ! {QUEUE} ! mpegaudioparse ! fakesink sync=true",
         "vlc": f"{VLC} --miface=tv{line} udp://@{group}:{port}"}
-    return Player(kind, commands[kind], folder / f"{kind}-{line}.log")
+    return Player(kind, enter + commands[kind], folder / f"{kind}-{line}.log")
 
 
 def phone_player(name: str, url: str, folder: Path, enter: str = "") -> "Player":

@@ -1,7 +1,9 @@
 package tv.tiercast.core.plan.tree;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.LinkTree;
+import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.core.plan.solve.Preference;
 
 /**
@@ -11,22 +13,25 @@ import tv.tiercast.core.plan.solve.Preference;
 final class GiveWay {
     private GiveWay() {}
 
-    /** Returns whether the plan fits now, with the ranks through this one where they were. If not, the caller must undo it. */
-    static boolean to(TreeCohort viewer, int keptRank, TreePlan plan) {
+    /** Returns whether the plan fits now, with no harm through that level. If not, the caller must undo it. */
+    static boolean to(TreeCohort viewer, int keptLevel, TreePlan plan) {
+        int mark = plan.mark();
         for (LinkFeed way = viewer.feed; way != null; way = way.above) {
-            if (plan.leastKbps(way.link, keptRank) > plan.budgetKbps(way.link)) {
+            if (plan.floorKbps(way.link, keptLevel) > plan.budgetKbps(way.link)) {
                 return false;
             }
             for (LinkFeed feed : plan.feedsOn(way.link)) {
                 if (way.link == LinkTree.UPLINK && isCrowded(feed, plan)) {
-                    lower(feed, viewer, keptRank, plan);
+                    lower(feed, viewer, keptLevel, plan);
                 }
             }
             if (plan.isOver(way.link)) {
-                plan.feedsOn(way.link).forEach(feed -> lower(feed, viewer, keptRank, plan));
+                plan.feedsOn(way.link).forEach(feed -> lower(feed, viewer, keptLevel, plan));
             }
         }
-        return IntStream.range(0, plan.tree.size()).noneMatch(plan::isOver)
+        // A shared stream takes all its boxes along.
+        return Arrays.stream(plan.harmSince(mark), 0, keptLevel + 1).allMatch(harm -> harm == 0)
+                && IntStream.range(0, plan.tree.size()).noneMatch(plan::isOver)
                 && plan.channels.stream().noneMatch(channel -> isCrowded(channel.uplink, plan));
     }
 
@@ -34,14 +39,17 @@ final class GiveWay {
         return Integer.bitCount(uplink.tiers()) > plan.maxGroups;
     }
 
-    /** Each falls to the next tier that the link keeps anyway, or else to its lowest. */
-    private static void lower(LinkFeed feed, TreeCohort viewer, int keptRank, TreePlan plan) {
+    /** Each falls to the next tier that the link keeps anyway, or else to its lowest, or to the slate if its level allows. */
+    private static void lower(LinkFeed feed, TreeCohort viewer, int keptLevel, TreePlan plan) {
+        int keptRank = keptLevel - Levels.shortfall(0);
         int kept = (keptRank < 0 ? 0 : LinkFeed.tiersThrough(feed.tiersByRank(), keptRank))
                 | (feed.channel.equals(viewer.feed.channel) ? 1 << viewer.tier : 0);
         for (TreeCohort cohort : feed.behind) {
             if (cohort.rank > keptRank && cohort.tier != Preference.PARKED) {
-                int below = kept & cohort.wish.options() & ((2 << cohort.tier) - 1);
-                int tier = 31 - Integer.numberOfLeadingZeros(below | cohort.lowestOption());
+                int below = kept & cohort.options() & ((2 << cohort.tier) - 1);
+                int tier = Levels.parking(cohort.rank) > keptLevel
+                        ? Preference.PARKED
+                        : 31 - Integer.numberOfLeadingZeros(below | cohort.lowestOption());
                 if (tier < cohort.tier) {
                     plan.move(cohort, tier, false);
                 }

@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan.tree;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -147,7 +146,7 @@ final class TreeAdmission {
     private @Nullable Obstacle seatByForce(TreeCohort asker, Obstacle obstacle, KeptRoom kept) {
         plan.move(asker, Integer.numberOfTrailingZeros(asker.lowestOption()), false);
         int mark = plan.mark();
-        if (!GiveWay.to(asker, asker.rank - 1, plan)) {
+        if (!GiveWay.to(asker, Levels.shortfall(asker.rank) - 1, plan)) {
             plan.undo(mark);
             if (obstacle.reason() != Reason.BUDGET || !parksFor(asker)) {
                 return obstacle;
@@ -161,8 +160,7 @@ final class TreeAdmission {
         int mark = plan.mark();
         return draft.lineup.mayPark(asker.rank)
                 && shedding.fit(asker.feed.channel, Levels.parking(asker.rank)) == TreeShedding.FITS
-                && Arrays.stream(plan.harmSince(mark), Levels.shortfall(0), Levels.shortfall(asker.rank))
-                        .allMatch(harm -> harm == 0);
+                && plan.sparesSince(mark, asker.rank - 1);
     }
 
     private @Nullable Obstacle fit(TreeCohort asker, boolean aboveLowest, KeptRoom kept) {

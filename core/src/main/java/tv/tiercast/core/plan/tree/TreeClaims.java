@@ -58,7 +58,9 @@ final class TreeClaims {
                 boolean claims = cohort.rank == rank && !cohort.gone && cohort.tier != Preference.PARKED;
                 // A dearer tier that is no better than one which has room is not waited for.
                 int reached = cohort.tier;
-                for (int rest = claims ? cohort.wish.betterThan(reached) : 0; rest != 0; rest &= rest - 1) {
+                for (int rest = claims ? cohort.wish.betterThan(reached) & cohort.options() : 0;
+                        rest != 0;
+                        rest &= rest - 1) {
                     int tier = Integer.numberOfTrailingZeros(rest);
                     if (cohort.wish.penalty(tier) < cohort.wish.penalty(reached)
                             && addStep(cohort, tier, cohort.feed, roomKbps, claimsKbps)) {

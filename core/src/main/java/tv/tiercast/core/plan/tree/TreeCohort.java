@@ -77,6 +77,15 @@ final class TreeCohort {
         return some != Preference.PARKED && (ownWish.betterThan(some) | claim.betterThan(some)) != 0;
     }
 
+    /** Negative if it holds none of the channel's tiers. */
+    int heldTier() {
+        return feed.channel.ladder.tierOf(heldKbps);
+    }
+
+    boolean holdsLastResort() {
+        return heldTier() >= 0 && ((wish.usable() & ~wish.options()) >> heldTier() & 1) != 0;
+    }
+
     /** 0 on the slate. */
     int kbps() {
         return tier == Preference.PARKED ? 0 : feed.channel.ladder.kbps(tier);

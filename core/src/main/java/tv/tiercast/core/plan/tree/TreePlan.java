@@ -241,6 +241,12 @@ final class TreePlan {
         return changeSince(mark, false);
     }
 
+    /** Whether those moves have lowered nobody through this rank. */
+    boolean sparesSince(int mark, int rank) {
+        return Arrays.stream(harmSince(mark), Levels.shortfall(0), Levels.shortfall(rank + 1))
+                .allMatch(harm -> harm == 0);
+    }
+
     private long[] changeSince(int mark, boolean withGains) {
         long[] change = new long[Levels.COUNT];
         for (int i = mark; i < moves.size(); i++) {

@@ -266,10 +266,15 @@ final class TreeRaising {
             }
         }
         gainers.forEach(cohort -> plan.move(cohort, step.tier, false));
+        int raised = plan.mark();
         boolean lowersEquals = level > Levels.LAST_PARKING && sharesOutGroups(step.feed, step.whole);
         int lacking = shedding.regroup(step.feed.channel, lowersEquals ? level - 1 : level, true)
                 ? shedding.fitLinks(level)
                 : TreeShedding.TOO_MANY_GROUPS;
+        if (lacking != TreeShedding.FITS && level <= Levels.LAST_PARKING && !step.whole) {
+            plan.undo(raised);
+            lacking = GiveWay.to(gainers.get(0), level, plan) ? TreeShedding.FITS : lacking;
+        }
         for (int link = 0; link < mostKbps.length && lacking == TreeShedding.FITS; link++) {
             lacking = plan.loadKbps(link) > mostKbps[link] ? link : lacking;
         }

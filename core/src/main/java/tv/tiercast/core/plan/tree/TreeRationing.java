@@ -59,7 +59,11 @@ public final class TreeRationing {
     /** Fits every link, follows viewers' own links down, and resumes the parked. Returns whether that has moved anyone. */
     public boolean settle() {
         changed.forEach(plan::joinStreams);
+        int mark = plan.mark();
         shedding.fitAll();
+        if (anyCohort(cohort -> cohort.tier == Preference.PARKED && cohort.heldKbps > 0)) {
+            fitWithLastResorts(mark);
+        }
         raising.restore();
         return movesAnyone();
     }
@@ -133,6 +137,19 @@ public final class TreeRationing {
             holds.noteOffer(draft.ledger);
         }
         return new Decision(draft, reasons, settled, 0);
+    }
+
+    /** Where devices have different lowest tiers, following a link down can park somebody. Staying above that link is better. */
+    private void fitWithLastResorts(int unfitted) {
+        List<TreeCohort> stayers = changed.stream()
+                .flatMap(channel -> channel.uplink.behind.stream())
+                .filter(TreeCohort::holdsLastResort)
+                .toList();
+        if (!stayers.isEmpty()) {
+            plan.undo(unfitted);
+            stayers.forEach(cohort -> plan.move(cohort, cohort.heldTier(), false));
+            shedding.fitAll();
+        }
     }
 
     private boolean movesAnyone() {
