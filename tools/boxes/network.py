@@ -84,6 +84,7 @@ class Site:
         self.forwarder_flags = "--bridge br0 --uplink up0 --leave-ms 0"
         self.relay_flags = "--channels channels.csv"
         self.agent_flags = ""
+        self.links: list[dict[str, Any]] = []  # below the uplink, as in the network's file
         self.ports_flag = "--ports ports.csv"  # without it, that file is uploaded
         self.wrappers: dict[str, list[str]] = {}  # by node: a command that runs it
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
@@ -110,7 +111,8 @@ class Site:
         catalog = [{"number": channel, "name": f"ch{channel}", "tiers": [
             {"kbps": kbps, "height": 360 * (rung + 1), "fps": 25, "codec": "h264",
              "address": f"{HEAD_END}@{tier_group(channel, rung)}:5004"} for rung, kbps in enumerate(tiers_kbps)]} for channel in numbers]
-        (self.folder / "network.yaml").write_text(json.dumps({"sites": [{"site": 0, "uplink_mbps": 10000}], "channels": catalog}, indent=1))
+        site = {"site": 0, "uplink_mbps": 10000, **({"links": self.links} if self.links else {})}
+        (self.folder / "network.yaml").write_text(json.dumps({"sites": [site], "channels": catalog}, indent=1))
         (self.folder / "channels.csv").write_text(
             "number,address\n" + "".join(f"{channel},{scheme}{box_group(channel)}:{box_port(channel)}\n" for channel in numbers))
         self.run("keys create keys --controller 127.0.0.1:7100")

@@ -2,6 +2,7 @@ package tv.tiercast.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.ledger.Priority;
@@ -57,16 +58,31 @@ class AccessNodeTest {
     }
 
     @Test
-    void theHomesShareTheirQueriesAndALeaveCostsNone() {
+    void theHomesShareTheirQueries() {
+        IntStream.rangeClosed(1, 3).forEach(home -> rig.join(NODE, home, 1));
+        rig.run(65_000);
+        assertThat(rig.queries).isEqualTo(5);
+
+        rig.leave(NODE, 1, 1);
+        rig.leave(NODE, 2, 1);
+        rig.run(50);
+        assertThat(rig.queries).isEqualTo(6);
+        rig.run(5_000);
+        assertThat(rig.queries).isBetween(8, 9);
+        assertThat(rig.seenOn(NODE)).containsExactly(1);
+    }
+
+    @Test
+    void theStreamGoesOnWhileAnyOfItsHomesHasAPicture() {
         rig.join(NODE, 1, 1);
         rig.join(NODE, 2, 1);
-        rig.run(5_000);
-        assertThat(rig.queries).isEqualTo(2);
-        rig.leave(NODE, 1, 1);
-        rig.run(5_000);
-        assertThat(rig.queries).isEqualTo(2);
-        rig.run(60_000);
-        assertThat(rig.queries).isEqualTo(5);
+        rig.run(1_000);
+        agent.move(1, 0);
+        rig.run(1_000);
+        assertThat(rig.seenOn(NODE)).containsExactly(1);
+        agent.move(2, 0);
+        rig.run(1_000);
+        assertThat(rig.seenOn(NODE)).containsExactly(RelayRig.SLATE);
     }
 
     @Test

@@ -106,6 +106,29 @@ class PortsReaderTest {
         assertThatThrownBy(() -> pack(text + "1,p1\n", "7")).hasMessageContaining("more than 100000 viewers");
     }
 
+    @Test
+    void aBoxBehindAnAccessNodeIsKnownByItsAddressInOneHome() {
+        String first = "viewer,port,igmp_device,igmp_address\n1,olt/a,tv,10.0.0.1\n";
+        assertThat(PackedPorts.unpack(Iterables.getOnlyElement(
+                        pack(first + "2,olt/a,tv,10.0.0.2\n3,olt2/b,tv,10.0.0.1\n4,olt/c,,\n", "7")
+                                .values())))
+                .extracting(PortRow::getIgmpAddress)
+                .containsExactly(0x0A000001, 0x0A000002, 0x0A000001, 0);
+        Map.of(
+                        "2,olt/b,tv,10.0.0.1",
+                        "in two homes, olt/a and olt/b",
+                        "2,olt/b,tv,",
+                        "needs an igmp_address",
+                        "2,olt,tv,",
+                        "must all have a home",
+                        "2,line2,tv,10.0.0.2",
+                        "needs a port such as",
+                        "2,olt/b,tv,10.0.2",
+                        "one of IPv4")
+                .forEach((row, problem) ->
+                        assertThatThrownBy(() -> pack(first + row, "7")).hasMessageContainingAll("3", problem));
+    }
+
     private Map<Integer, ByteString> pack(String text, String only) {
         return PortsReader.pack(Path.of("ports.csv"), text, SITES, only, notes::add);
     }

@@ -87,19 +87,20 @@ final class AccessNode implements LineOutlet {
         dueVersion = dueVersion == 0 ? igmpVersion : Math.min(dueVersion, igmpVersion);
     }
 
-    /** Each home's hosts are known by their addresses, so a leave of the last needs no query. */
+    /** Leaves that follow each other closely share a query. The switch needs one to stop copying the stream, unless it has fast leave. */
     @Override
-    public void query(int group, boolean anyHost, int answerWithinMs, int igmpVersion) {
+    public void query(int group, int answerWithinMs, int igmpVersion) {
         SharedStream stream = byGroup.get(group);
-        if (anyHost && stream != null && clockMs.getAsLong() >= stream.queryFromMs) {
-            stream.queryFromMs = clockMs.getAsLong() + GROUP_GAP_MS;
-            ports.query(port, group, answerWithinMs, igmpVersion);
+        if (stream != null) {
+            stream.dueQuery = () -> ports.query(port, group, answerWithinMs, igmpVersion);
+            stream.queryIfDue();
         }
     }
 
     @Override
     public void tend(long nowMs) {
         numbers.tend(byGroup.keySet(), Integer.MAX_VALUE);
+        byGroup.values().forEach(SharedStream::queryIfDue);
         if (ports.indexOf(port) != index) {
             index = ports.indexOf(port);
             generalQueries = 0;
@@ -118,11 +119,14 @@ final class AccessNode implements LineOutlet {
         final Set<Share> shares = new LinkedHashSet<>();
         final List<ProxyViewer> viewers = new ArrayList<>();
         final Showing showing;
-        long queryFromMs = Long.MIN_VALUE;
+
+        @Nullable
+        Runnable dueQuery;
 
         private final StreamSink sink;
         private Measurement measured = Measurement.NOTHING;
         private long measureFromMs = Long.MIN_VALUE;
+        private long nextQueryMs = Long.MIN_VALUE;
 
         SharedStream(BoxAddress address) {
             this.address = address;
@@ -130,6 +134,14 @@ final class AccessNode implements LineOutlet {
                     port, address, () -> 0, numbers.of(address.address().group()));
             showing = showings.open(address.channel(), sink);
             showing.shareAmong(viewers);
+        }
+
+        void queryIfDue() {
+            if (dueQuery != null && clockMs.getAsLong() >= nextQueryMs) {
+                nextQueryMs = clockMs.getAsLong() + GROUP_GAP_MS;
+                dueQuery.run();
+                dueQuery = null;
+            }
         }
 
         /** What the bridge's port drops is every home's loss. */

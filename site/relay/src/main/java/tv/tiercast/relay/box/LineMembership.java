@@ -81,7 +81,7 @@ final class LineMembership {
 
     void queryIfDue(LineOutlet outlet) {
         if (doubted && awakeMs.getAsLong() >= queryAtMs) {
-            outlet.query(address.address().group(), !hosts.isEmpty(), DOUBT_QUERY_MS - 100, queryVersion());
+            outlet.query(address.address().group(), DOUBT_QUERY_MS - 100, queryVersion());
             queryAtMs = awakeMs.getAsLong() + DOUBT_QUERY_MS;
         }
     }

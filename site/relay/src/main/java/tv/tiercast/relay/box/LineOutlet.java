@@ -38,8 +38,8 @@ interface LineOutlet {
     /** Asks which groups are wanted. */
     void queryAll(int answerWithinMs, int igmpVersion);
 
-    /** @param anyHost whether any of the home's hosts is known to want the group */
-    void query(int group, boolean anyHost, int answerWithinMs, int igmpVersion);
+    /** Asks whether anyone still wants this group. */
+    void query(int group, int answerWithinMs, int igmpVersion);
 
     /** Call it ten times a second, after its homes have had their turn. */
     void tend(long nowMs);

@@ -53,7 +53,7 @@ final class OwnPort implements LineOutlet {
     }
 
     @Override
-    public void query(int group, boolean anyHost, int answerWithinMs, int igmpVersion) {
+    public void query(int group, int answerWithinMs, int igmpVersion) {
         ports.query(port, group, answerWithinMs, igmpVersion);
     }
 
