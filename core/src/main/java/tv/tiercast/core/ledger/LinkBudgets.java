@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.config.LinkConfig;
@@ -45,6 +46,15 @@ public final class LinkBudgets {
         long[] kbps = new long[1 + site.getLinksCount()];
         Arrays.setAll(kbps, link -> Budgets.effectiveKbps(of(site, link)));
         return kbps;
+    }
+
+    /** The same by name, for the links below the uplink. */
+    public static Map<String, Long> effectiveKbpsByName(Budget site) {
+        return site.getLinksCount() == 0
+                ? Map.of()
+                : site.getLinksList().stream()
+                        .collect(Collectors.toMap(
+                                link -> link.getConfig().getName(), link -> Budgets.effectiveKbps(link.getBudget())));
     }
 
     /** Changes the budget of each link below the uplink. It returns the very same one if that changes nothing. */
