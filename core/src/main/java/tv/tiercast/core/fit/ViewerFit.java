@@ -71,22 +71,21 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
         return new ViewerFit(score, goal, obstacle, goalKbps);
     }
 
-    /** The first link on a viewer's way, from its own up, that has no room for a tier of its channel; or {@link Ledger#NONE}. */
+    /** The link on a viewer's way that lacks the most room for a tier of its channel; or {@link Ledger#NONE}. */
     public static int shortLink(Lineup lineup, Ledger ledger, int slot, int kbps) {
         int channel = ledger.channel(slot);
         int replacedKbps = ledger.copy(slot) == Copies.MULTICAST ? 0 : ledger.kbps(slot);
-        for (int link = ledger.link(slot);
+        int shortest = Ledger.NONE;
+long mostLackedKbps = 0;
+for (int link = ledger.link(slot);
                 link != Ledger.NONE;
                 link = ledger.tree().parent(link)) {
             int costKbps = link == LinkTree.UPLINK
                     ? lineup.charges().costKbps(channel, kbps)
                     : lineup.charges().wholeKbps(channel, kbps) - replacedKbps;
-            if (!ledger.carriesFor(slot, link, kbps)
-                    && costKbps > roomKbps(ledger.budgetKbps(link), ledger.loadKbps(link))) {
-                return link;
-            }
-        }
-        return Ledger.NONE;
+            long lackedKbps = costKbps - roomKbps(ledger.budgetKbps(link), ledger.loadKbps(link));
+if (lackedKbps > mostLackedKbps && !ledger.carriesFor(slot, link, kbps)) { shortest = link; mostLackedKbps = lackedKbps; } }
+return shortest;
     }
 
     static boolean hasTier(Lineup lineup, Ledger ledger, int slot) {

@@ -57,7 +57,7 @@ final class TreeAdmission {
         asker.gone = true;
         long[] claimsKbps = claims.aboveKbps(takesNothing || !holds.wasScarce() ? 0 : asker.rank);
         asker.gone = false;
-        KeptRoom kept = new KeptRoom(plan, asker, claimsKbps, claims.reservedKbps(refusedAbove(seat), draft.lineup));
+        KeptRoom kept = new KeptRoom(plan, asker, former, claimsKbps, claims.reservedKbps(refusedAbove(seat), draft.lineup));
         if (former != null) {
             plan.move(former, Preference.PARKED, false);
             former.gone = true;
@@ -148,7 +148,7 @@ final class TreeAdmission {
         int mark = plan.mark();
         if (!GiveWay.to(asker, Levels.shortfall(asker.rank) - 1, plan)) {
             plan.undo(mark);
-            if (obstacle.reason() != Reason.BUDGET || !parksFor(asker)) {
+            if (obstacle.reason() != Reason.BUDGET || kept.isForARefusal() || !parksFor(asker)) {
                 return obstacle;
             }
         }

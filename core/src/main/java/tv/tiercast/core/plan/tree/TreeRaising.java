@@ -271,7 +271,7 @@ final class TreeRaising {
         int lacking = shedding.regroup(step.feed.channel, lowersEquals ? level - 1 : level, true)
                 ? shedding.fitLinks(level)
                 : TreeShedding.TOO_MANY_GROUPS;
-        if (lacking != TreeShedding.FITS && level <= Levels.LAST_PARKING && !step.whole) {
+        if (lacking != TreeShedding.FITS && !step.whole) {
             plan.undo(raised);
             lacking = GiveWay.to(gainers.get(0), level, plan) ? TreeShedding.FITS : lacking;
         }
