@@ -260,7 +260,7 @@ public final class Ledger {
 
     /** What a link of the {@link #tree} carries. */
     public long loadKbps(int link) {
-        return linkLoads == null || link == LinkTree.UPLINK ? loadKbps() : linkLoads.loadKbps(link);
+        return (linkLoads == null || link == LinkTree.UPLINK) ? loadKbps() : linkLoads.loadKbps(link);
     }
 
     /** What it may carry. */
@@ -270,8 +270,8 @@ public final class Ledger {
 
     /** Whether a link carries a tier of a viewer's channel, in the copy that the viewer would get. */
     public boolean carriesFor(int slot, int link, int kbps) {
-        return linkLoads == null || link == LinkTree.UPLINK
-                ? groups.find(channel(slot), kbps) != NONE
+        return (linkLoads == null || link == LinkTree.UPLINK)
+? groups.find(channel(slot), kbps) != NONE
                 : linkLoads.carries(link, copy(slot), channel(slot), kbps);
     }
 
