@@ -271,7 +271,7 @@ public final class Ledger {
     /** Whether a link carries a tier of a viewer's channel, in the copy that the viewer would get. */
     public boolean carriesFor(int slot, int link, int kbps) {
         return (linkLoads == null || link == LinkTree.UPLINK)
-? groups.find(channel(slot), kbps) != NONE
+                ? groups.find(channel(slot), kbps) != NONE
                 : linkLoads.carries(link, copy(slot), channel(slot), kbps);
     }
 

@@ -43,8 +43,15 @@ public final class LinkTerms {
         return withoutRates(links).equals(withoutRates(present)) ? present : links;
     }
 
+    public static boolean putsOff(Budget budget) {
+        return budget.getLinksCount() > 0
+                && LinkBudgets.configsOf(budget).stream().anyMatch(LinkConfig::getPutOff);
+    }
+
     private static List<LinkConfig> withoutRates(List<LinkConfig> links) {
-        return links.stream().map(link -> link.toBuilder().clearKbps().build()).toList();
+        return links.stream()
+                .map(link -> link.toBuilder().clearKbps().clearPutOff().build())
+                .toList();
     }
 
     private static int lowestKbps(Ledger ledger, int slot, Lineup lineup) {
@@ -60,6 +67,7 @@ public final class LinkTerms {
                 ? link
                 : link.toBuilder()
                         .setKbps((long) Math.ceil((double) leastKbps / link.getTvShare()))
+                        .setPutOff(true)
                         .build();
     }
 }

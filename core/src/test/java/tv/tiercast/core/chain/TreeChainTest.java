@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.core.lineup.LinkTerms;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.ledger.Priority;
 
@@ -81,9 +82,11 @@ class TreeChainTest extends ScriptedChain {
         site.configureLinks(100);
         await(() -> tv.kbps == LOWEST_KBPS);
         assertThat(LinkBudgets.effectiveKbps(forwarder.delivered().budget())).endsWith(LOWEST_KBPS, LOWEST_KBPS);
+        assertThat(LinkTerms.putsOff(forwarder.delivered().budget())).isTrue();
 
         watch(tv, 0);
 
         await(() -> LinkBudgets.effectiveKbps(forwarder.delivered().budget())[1] == 100);
+        assertThat(LinkTerms.putsOff(forwarder.delivered().budget())).isFalse();
     }
 }

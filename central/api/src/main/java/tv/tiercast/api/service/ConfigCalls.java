@@ -30,8 +30,10 @@ import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.lineup.CodecRule;
 import tv.tiercast.core.lineup.InventedAddresses;
+import tv.tiercast.core.lineup.LinkTerms;
 import tv.tiercast.core.lineup.StandingOrders;
 import tv.tiercast.protocol.Concerns;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Budget;
@@ -102,7 +104,7 @@ public final class ConfigCalls {
                 present,
                 affected,
                 sameLineup ? present.lineup() : next.lineup(),
-                new BudgetUnder(next, !change.getAllowParking()));
+                new BudgetUnder(present, next, !change.getAllowParking()));
         for (SiteImpact site : impact.getBySiteList()) {
             if (site.getViewers() > LinkTree.MAX_VIEWERS
                     && next.site(site.getSite()).getLinksCount() > 0) {
@@ -113,7 +115,7 @@ public final class ConfigCalls {
         return impact;
     }
 
-    record BudgetUnder(SiteIndex network, boolean keepsHoldover) implements Replanner.NextBudget {
+    record BudgetUnder(SiteIndex before, SiteIndex network, boolean keepsHoldover) implements Replanner.NextBudget {
         @Override
         public String region(SiteSummary site) {
             return network.site(site.getSite()).getRegion();
@@ -121,7 +123,11 @@ public final class ConfigCalls {
 
         @Override
         public Budget links(int site, Budget present) {
-            return LinkBudgets.withLinks(present, network.site(site).getLinksList());
+            List<LinkConfig> links = network.site(site).getLinksList();
+            boolean goesOnPuttingOff = keepsHoldover
+                    && LinkTerms.putsOff(present)
+                    && links.equals(before.site(site).getLinksList());
+            return goesOnPuttingOff ? present : LinkBudgets.withLinks(present, links);
         }
 
         @Override

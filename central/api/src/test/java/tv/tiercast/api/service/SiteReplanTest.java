@@ -232,7 +232,7 @@ class SiteReplanTest {
                 copy,
                 moved.lineup(),
                 moved.lineup(),
-                new ConfigCalls.BudgetUnder(moved, true),
+                new ConfigCalls.BudgetUnder(moved, moved, true),
                 0);
 
         assertThat(replan.impact().getLowered()).isPositive();

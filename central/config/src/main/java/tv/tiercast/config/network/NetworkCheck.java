@@ -77,7 +77,8 @@ public final class NetworkCheck {
         LinkTree.of(site.getLinksList(), (link, problem) -> new BadInputException(which + ": " + problem));
         for (LinkConfig link : site.getLinksList()) {
             require(
-                    link.getKbps() >= 1
+                    !link.hasPutOff()
+                            && link.getKbps() >= 1
                             && link.getKbps() <= MAX_UPLINK_KBPS
                             && link.getTvShare() > 0
                             && link.getTvShare() <= 1,

@@ -19,6 +19,7 @@ import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.PlannedBudgets;
+import tv.tiercast.core.lineup.LinkTerms;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.plan.hold.HoldEnd;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -282,7 +283,7 @@ public final class Queries implements QueryHandler {
                 .addAllVitals(site.vitals())
                 .setUnreported(site.isUnreported())
                 .setMaintenance(PlannedBudgets.isUnderMaintenance(site.dueBudget()))
-                .setPutsOff(SiteTerms.putsOff(facts.budget()))
+                .setPutsOff(SiteTerms.putsOff(facts.budget()) || LinkTerms.putsOff(facts.budget()))
                 .build();
     }
 
