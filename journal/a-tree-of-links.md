@@ -43,14 +43,9 @@ So no record says where a viewer is, and a new tree places everyone anew. A newe
 
 I considered a link's number in each change. It would lift the limit of 25,000, but a change of the tree would then have to rewrite every viewer, and the port and the number could disagree.
 
-**Homes behind one bridge port** (not built). The ports table gains the columns `address` and `vlan`, and maps them to a port's name. The bridge's port is then the link that names it. Tiercast's own clients join their tiers through the access node, which copies them.
-Plain boxes behind one snooping node share their channel's address, so they must share a tier. In the planner that is one more limit on a link, *one group for each channel among boxes*, which `TreeShedding.regroup` can enforce as it does `max_groups` on the uplink.
-A box's cohort keeps its own ceiling and priority, so the shared tier fits the slowest line that is admitted, and `why` can name the home or the link that holds it down. Below its last port Tiercast enforces nothing: a box that joins another address gets it.
-
 ## The ledger
 
-`Budget.links` has each link's entry and **a whole `Budget` of its own**. So sources, sequences, withdrawals, expiries, planned cuts, shares and monitors' readings hold for a link with no new rule, and the tree gets into openings, fallbacks and the forwarder's table with no new plumbing.
-The first attempt stored a link's budget as a reading with an odd name, which nothing could withdraw (orders-17).
+`Budget.links` has each link's entry and **a whole `Budget` of its own**. So the rules of shares, declarations and monitors' readings hold for a link as they are, and the tree gets into openings, fallbacks and the forwarder's table with no new plumbing.
 
 `LinkLoads` counts, for each link and group, the members whose last link it is and the links right under it that carry the group. A move stops climbing at the first link whose count stays above zero.
 `LinkCheck` previews each record on an overlay, and rejects it if any link would be above its budget. Agents, forwarders and rebuilds all use that one check. A reserved tier is paid in advance on the uplink only.
@@ -80,18 +75,16 @@ Lowering a lower priority frees its branch and may cost the ring. With both full
 
 > A viewer is passed over if it alone could have a better place, within every link's budget and `max_groups`, when on each link of its way that lacks room, from its own up, the lower priorities behind that link fall to the next tier that the link keeps anyway, or else to their lowest.
 
-For a parked viewer, all fall to their lowest and lower priorities to the slate. The planner tries more than that, and a test counts how often any other way would have helped. **This is a new reading of promise 4, and needs a decision before it lands.**
+For a parked viewer, all fall to their lowest and lower priorities to the slate. The planner tries more than that, and a test counts how often any other way would have helped. That reading of promise 4 was adopted, since no planner could keep the general one in milliseconds.
 
 Cutting a branch can lower a viewer on another, when the ring has no room for both tiers. That goes by priority, and loses no packet.
 
-### Rated ports and shared lines
+### Rated ports and shared lines (not folded in)
 
-Today there are two mechanisms: the knapsack for the uplink, and `LineLimits` for both rated ports and lines. The end state also has two, divided by where a limit comes from.
+`LineLimits` keeps both rated ports (`port_mbps`) and measured lines, and it binds behind links as it does on a flat site. The plan was to make `port_mbps` shorthand for links, so that a stated rate is always a link and a measured one always a line.
 
-- **A stated rate is a link.** `port_mbps` becomes shorthand for links. The owner adds one to the tree, under its port's link, in the record that admits the first viewer there. `LineRate.declared`, the rated half of `PortLines` and `SharedLine`, `Install.port_kbps` and the ports of `PortLoads` are then deleted. Rated ports gain what they lack today: cuts respect them, and lowest tiers cannot overfill them.
-- **A measured rate is a line.** It is the tree's lowest level, and stays with the agent's filter and `LineLimits`, since it expires with its reports, may not park, and is in no record. Lines already bind behind links.
-
-Until that stage, a rated port and a link are two ways to state a rate. That is the third mechanism that the design forbids, so no release may have links without it.
+It was not done, and **a stated rate can so be written in two ways.** The reason is what it would do to networks that have `port_mbps` today. Each such site would move to the tree's planner, whose channel change costs 0.3 to 1 ms in place of 32 µs, which has no damping for surfers, and which stops at 25,000 viewers and 1,024 links. Patterns such as `pon*` would also need the owner to add links as viewers come.
+Fold them once the tree's planner has those two, and is near the flat one's speed.
 
 ## Cuts, controllers and formats
 
@@ -101,20 +94,50 @@ One rule is new. A stored cut is installed even if the limit has sunk since, but
 A tree's cut has a change for each viewer. Rules for cohorts would need a column for the link.
 
 Controllers still parse no row. A step's counts list the loads of the links that it changes, which is at most a dozen numbers for a request, and all of them if it has a budget. A replica keeps the vector with each step's facts. It checks that the numbers are possible and within the step's own budget, and that no step but a cut is above what is declared for any link.
-Listing only the links with declarations would not do, since the owner may not have heard of one yet. `DeclaredBudget.links` keeps each link's declarations under the site's one revision, so `in_force` means what it did.
+Listing only the links with declarations would not do, since the owner may not have heard of one yet.
 
 All formats only gain fields (numbers 150 and 151), and a site without links writes none of them. An older forwarder would keep a tree and not check it, and an older agent would ignore it, so a site with links needs the next site protocol.
 
 A site without links has no `LinkLoads` and never enters `core.plan.tree`. It pays a null check for each change, and a few small objects for each step. That has not been timed.
 
-## By link, for operators (not built)
+## Declarations and readings by link
 
-- `budget`, `budgets`, `whatif`, the API's calls and `monitor` take `--link NAME` beside the site. An unknown link is refused. A declaration for a link that has gone stays listed, binds again if the name returns, and `apply` warns of a rename that leaves one behind.
-- `SiteRevisions`, `HeldDeclarations`, `LostDeclarations` and the audit work on one `Budget` of declarations. Each gets the link's name and uses `Declared.ofLink`. Seals must cover the name, and `TableTerms` must hand links' declarations back. The first attempt's worst finds were here.
-- A monitor's reading names its link. The forwarder keeps readings by link and monitor, and `SiteWorld.withReading` applies them as the chain's model already does.
-- `site` lists each link's budget, load, viewers and parked, and counts the viewers whose port is behind no link. `why` names the fullest link on the viewer's way. A preview is `TreeCut` on a copy of the ledger.
-- The history keeps a series for each link from the steps' counts, and an event for each change of its budget. The console draws the tree.
-- `Offline`, which gives a site's need and previews, knows only the uplink.
+| For declarations | Verdict |
+|---|---|
+| A map of `DeclaredBudget`s by link | Built first, as far as the chain. Holding, answering, sealing, handing back, joining after a restore, expiring, planning, backups and the audit trail each work on one list, and would each have needed the link's name. The first attempt's worst bugs were in just those. |
+| **One more source of the site**, named `operator on east` (`LinkSources`) | Chosen. None of those classes has a rule for links, and the seal covers the link because it covers the name. Only a ledger's budget sorts the list by link (`LinkBudgets`). |
+
+The first attempt also used odd names, and nothing could withdraw them. Here the API maps both ways, and a withdrawal is taken even for a link that has gone. Such declarations stay in the budget (`for_absent_links`), so they are listed, backed up and handed back, and bind again if the name returns.
+The price is that all links share the site's 64 live declarations and 64 pushed readings. A planned share of a link is reckoned once, and does not follow a later change of its rate.
+
+A monitor's reading is the opposite case. What the forwarder and the agent remember of it is one figure with its history, so each link that has been read gets its own `SiteReadings` and `SiteLink`, under its own part of the budget (`BranchReadings`, `SiteLinks`).
+A forwarder refuses a monitor of a link that its table lacks, unless that table may be from an old disk.
+
+The history gets an event for each change of a link's budget, and blames lowered time on the shortest link (`small_link`, if that has its normal budget). It has no series for a link, and does not know which link a viewer was behind: either would be a new column in files that older ones must be read beside.
+
+## Homes behind an access node
+
+A row's port `east0/olt1/home17` begins with the bridge's port, and `igmp_address` tells the homes there apart. The column is not called `address`, since subscribers' exports have postal ones.
+There is no column for VLANs. A node that translates them keeps the box's address. One that does not needs a copy of the video in each, so the VLAN's interface is that home's port, as before.
+
+The relay sends one stream for each port and channel (`AccessNode`). Each home keeps its `BoxLine`, with its rows, sessions and timers, so it has its own `why`.
+
+- **Queries are the node's.** One from each home would be answered by all the others. I first sent none after a home's last leave, as its hosts are known. But a switch without fast leave prunes only after an unanswered query, so it now gets them, at most four a second for a group.
+- **A line without `line_mbps` counts as ample.** Trials raise each viewer at its own time, so hundreds on one stream would never agree, and the relay cannot see loss beyond the node anyway. For the same reason one home's RTCP lowers nobody.
+- **The stream plays the lowest tier that any of its boxes has.** That is within every link's charge while assignments arrive one by one, and at a site without links, whose planner does not know of sharing.
+
+**A link pays for copies, not groups** (`Copies`). The first design charged a tier once. But a box's stream has another address than the tier, so a box and a Tiercast client on one tier are two copies, and each phone or box with its own port is one more.
+
+| To plan boxes together | Verdict |
+|---|---|
+| A limit of one group for each channel, enforced like `max_groups` | The first design. It repairs after the fact, so a step on one PON would be priced without its harm on the next. Not built. |
+| One cohort for the whole stream | A cohort has one last link, one priority and one wish, and a stream has many of each. |
+| **Cohorts that move together** (`SharedStream`) | Chosen. A move takes the mates along, a step's harm counts them, and their options are the common ones. |
+
+Parking does not take the mates along. Only parking them all could be enforced, and then a PON that is down would blank its channels on every other. So a parked or refused box goes on getting a stream that a neighbour has, and `why` says so.
+For the same reason a newcomer whose line or link cannot carry the stream lowers it for all, whatever their priorities: refusing it would leave it the stream, and its PON overfull. A newcomer without a measurement leaves the stream as it is.
+
+`tools/boxes/many_homes.py` plays 2,000 boxes behind a snooping Linux bridge with two PONs, on real nodes and three cores. Each had its own `why`, and each of 8 channels one stream, through a slow line, a PON's cut and the relay's death. Its boxes are scripted, and decode nothing.
 
 ## Measurements
 
@@ -157,44 +180,14 @@ The fuzzer does not judge whether a lower priority takes room that a higher wait
 
 Two in 60 suggests that more such cases remain.
 
-## Stages
+## What is left
 
-| | Stage | Needs | State |
-|---|---|---|---|
-| 1 | The file, the ledger and the planner | | Built |
-| 2 | The chain: early cuts, fallbacks, counts, put-off changes, `Declared` by link | 1 | Built |
-| 3 | Handoffs on every link, and branches in scenarios | 1 | Built |
-| 4 | The checker's rules by link, with planted faults, by someone who did not write the planner. Then cuts of links in scenarios, and 5,000 seeds. | 3 | |
-| 5 | Rated ports become links, and their old code goes | 1 | |
-| 6 | Declarations and pushed readings by link: controller, restore, audit, API and command | 2 | |
-| 7 | Monitors' readings by link: monitor, forwarder and agent | 2 | |
-| 8 | `site`, `why`, previews, alarms, history and console by link | 2 | |
-| 9 | The planner's gaps and speed, below | 1 | |
-| 10 | Homes by address or VLAN, and boxes that share a tier | 5 | |
-| 11 | Real video through snooping switches, the next site protocol, and the manual | all | |
-
-Stages 1 to 3 change no answer for a network without links, and can land together, if `apply` refuses `links` until 4 to 7 have landed too. It does not refuse them yet.
-Stages 4 to 9 can be built side by side by different people. Only 5 and 9 share files, and 6 and 8 both touch the API.
-
-## What is done, and what is next
-
-**Done:** stages 1 to 3. A network's file with `links` binds in a simulated cluster, from the controllers to the forwarder. Nothing has run on real processes. No operator or monitor can yet cut a link while it runs, except by applying a smaller rate: only the chain's model does.
-
-**First:**
-
-1. Run `spotless:apply`, the linters and all tests. Only `core` was linted, before its last change. The tests of `core` and `config` passed but for one, and 17 of the controller's 46 classes ran. The agent's did not, nor any on real processes.
-   The one was `OpeningTest.ticketTermsSurviveAnOpeningFromAnOldForwardersTable`, since I had given every model viewer a port. Its mend (`ModelSite.namesPorts`) and the merge of main **have not been compiled.**
-2. Have a second reader check `ChainJudge`, whose comparisons now go by link, and `ExactSolver`, which now takes a tree. No fault has been planted to prove `TreeOracle`.
-3. Decide the reading of priority on a tree.
-4. Time a flat site before and after, with `SiteSizeBenchmark` and a storm.
-
-**Gaps in what is built:**
-
-- The tree's planner ignores `joins_may_park`, and has no last resorts, no damping for surfers or restless sites, and no consolidation while there is room. Its reversals have not been counted.
-- Rides up on the uplink are not held to a branch's claims or hold. Reserves ignore the branches.
-- A standby's cut of a branch starts no hold, and `HiddenCuts` does not tell of it. A link that is put off raises no alarm.
-- An early cut of a branch, planned on an old revision, can add to the ring past a newer declaration until the next cut. The promise of budget must say so, or the cut must take the lower of both.
-- A link's budget that is withdrawn or lost with the controllers is not handed back, and no timer expires one (stage 6).
-- A site that already has over 25,000 viewers can be given a tree. `apply` should refuse that.
-- A refusal gives no `free_kbps`. `Declared.limitKbps` is now used only by tests.
-- For speed: start a cut from the kept plan, read only the channels on a cut branch, and give rules for cohorts a link.
+- Rated ports, above.
+- A deep cut of a large ring misses 15 ms. The record has a row for each viewer, which both the owner and the forwarder check and apply. Rules for cohorts would need a column for the link and the copy.
+- The tree's planner has no damping for surfers or restless sites, and no consolidation while there is room. Its reversals have not been counted. Reserves ignore the branches.
+- A planned cut of a link gives no handoffs, so its moves cost what a sudden cut's do.
+- An early cut of a branch that is planned on an old revision can add to the ring past a newer declaration, until the next cut.
+- Loss is measured and fitted only on the uplink. A branch that shrinks with no reading is seen only by its viewers' own reports.
+- Tiercast's own clients on different ports of the bridge are charged one copy on a link that has them all.
+- A link's need is an estimate, which counts a shared stream as if its boxes could differ.
+- Prometheus has no series by link.

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.link;
 
+import static tv.tiercast.core.link.LinkFilter.HARMLESS_AHEAD_MS;
+
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,8 +16,6 @@ import tv.tiercast.protocol.site.ShardPresence;
 public final class ShardRoute {
     /** What is left of a measurement's 5 s when it is planned with, less a margin for the way here. */
     private static final long SPARE_MS = 450;
-    /** Surveyed further ahead, a viewer that reports every second is at times left with a lone report. */
-    private static final long HARMLESS_AHEAD_MS = 1_400;
 
     /** A follower's way is worth its extra hop if the leader's takes this much more than twice as long. */
     private static final long DETOUR_MS = 100;
@@ -103,11 +103,6 @@ public final class ShardRoute {
         // A record that the gate holds for a link's refit must outlast that commit too.
         long wantedMs = tooLate ? HARMLESS_AHEAD_MS : Math.min(HARMLESS_AHEAD_MS, neededMs + commitMs);
         return Math.max(0, Math.max(wantedMs, neededMs));
-    }
-
-    /** See {@link SiteWorld#outlastsReports}. */
-    public boolean outlastsReports() {
-        return surveyAheadMs(false) > HARMLESS_AHEAD_MS;
     }
 
     /** How long a record may take to be stored, there and back. */
