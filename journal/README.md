@@ -80,7 +80,7 @@ Read these first. They shaped the product most.
 - [emergency-broadcast](emergency-broadcast.md): One record changes everyone's channel, and a cut-off site can end it.
 - [planned-work](planned-work.md): A planned budget is a source of its own, and is fitted before it starts.
 - [taking-out-links-and-broadcasts](taking-out-links-and-broadcasts.md): Why shared links and emergency broadcasts were removed before their release, and what a sound design needs.
-- [a-tree-of-links](a-tree-of-links.md): One site as a whole ring, with a tree of links below its uplink. It is partly built.
+- [a-tree-of-links](a-tree-of-links.md): One site as a whole ring, with a tree of links below its uplink, and homes behind access nodes.
 - [shared-links](shared-links.md): Sites behind one link are granted groups and room, in place of shares.
 
 ## Controllers and replication

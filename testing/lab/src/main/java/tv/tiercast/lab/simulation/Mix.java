@@ -38,6 +38,8 @@ public enum Mix {
     CHANNELS,
     /** Uplinks shrink with no reading, and feeds lose packets, so that forwarders must infer what gets through. */
     CONGESTION,
+    /** Viewers change channel in a shortage, while stores take seconds and agents and viewers stall. The checker is not told. */
+    STARVED,
     /** A plot of another mix, at sites with trees of links that bind and are cut. */
     TREE
 }

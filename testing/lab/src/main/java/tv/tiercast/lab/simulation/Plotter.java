@@ -50,6 +50,7 @@ public final class Plotter {
     public static Plot draw(long seed, Mix mix) {
         return switch (mix) {
             case HOMES -> HomesPlot.draw(seed);
+            case STARVED -> StarvedPlot.draw(seed);
             case TREE -> TreePlot.draw(seed);
             default -> new Plotter(seed, mix).plot(seed);
         };
