@@ -25,7 +25,8 @@ final class Guides {
 
     /** Those between two headings. */
     static String commandsBetween(String heading, String next, String page) throws IOException {
-        return commandsBefore(next, page).substring(commandsBefore(heading, page).length());
+        return commandsBefore(next, page)
+                .substring(commandsBefore(heading, page).length());
     }
 
     /** Those from a heading on. */

@@ -38,10 +38,11 @@ class BoxesIT {
     }
 
     @Test
-void aBranchsCutLeavesThePlayersOnAnotherBranchAlone(@TempDir Path home) throws Exception {
-assertThat(run(home, "ring.py")).contains("The link east has committed", "No cut has harmed"); }
+    void aBranchsCutLeavesThePlayersOnAnotherBranchAlone(@TempDir Path home) throws Exception {
+        assertThat(run(home, "ring.py")).contains("The link east has committed", "No cut has harmed");
+    }
 
-/** What a script in {@code tools/boxes} prints. It must succeed. */
+    /** What a script in {@code tools/boxes} prints. It must succeed. */
     static String run(Path home, String script, String... arguments) throws Exception {
         String program =
                 Distribution.ROOT.resolve("tools/boxes").resolve(script).toString();

@@ -76,16 +76,20 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
         int channel = ledger.channel(slot);
         int replacedKbps = ledger.copy(slot) == Copies.MULTICAST ? 0 : ledger.kbps(slot);
         int shortest = Ledger.NONE;
-long mostLackedKbps = 0;
-for (int link = ledger.link(slot);
+        long mostLackedKbps = 0;
+        for (int link = ledger.link(slot);
                 link != Ledger.NONE;
                 link = ledger.tree().parent(link)) {
             int costKbps = link == LinkTree.UPLINK
                     ? lineup.charges().costKbps(channel, kbps)
                     : lineup.charges().wholeKbps(channel, kbps) - replacedKbps;
             long lackedKbps = costKbps - roomKbps(ledger.budgetKbps(link), ledger.loadKbps(link));
-if (lackedKbps > mostLackedKbps && !ledger.carriesFor(slot, link, kbps)) { shortest = link; mostLackedKbps = lackedKbps; } }
-return shortest;
+            if (lackedKbps > mostLackedKbps && !ledger.carriesFor(slot, link, kbps)) {
+                shortest = link;
+                mostLackedKbps = lackedKbps;
+            }
+        }
+        return shortest;
     }
 
     static boolean hasTier(Lineup lineup, Ledger ledger, int slot) {

@@ -14,7 +14,13 @@ final class KeptRoom {
      * @param feeds the one that the asker enters, and any that it leaves. What others free meanwhile is not its to spend
      * @param leastKbps of those before the request, by the last rank that keeps its tiers, from none
      */
-    private record Link(int number, long claimedKbps, long reservedKbps, int tiers, List<LinkFeed> feeds, List<Integer> leastKbps) {}
+    private record Link(
+            int number,
+            long claimedKbps,
+            long reservedKbps,
+            int tiers,
+            List<LinkFeed> feeds,
+            List<Integer> leastKbps) {}
 
     private final TreePlan plan;
     private final TreeCohort asker;
@@ -39,10 +45,12 @@ final class KeptRoom {
         }
     }
 
-    boolean isForARefusal() { return links.stream().anyMatch(link -> link.reservedKbps > 0); }
+    boolean isForARefusal() {
+        return links.stream().anyMatch(link -> link.reservedKbps > 0);
+    }
 
-/**
- * The first link on which the asker's new place takes that room, or {@link Ledger#NONE}.
+    /**
+     * The first link on which the asker's new place takes that room, or {@link Ledger#NONE}.
      *
      * @param aboveLowest it could do with less, so the room must be there without lowering it again
      */

@@ -57,7 +57,8 @@ final class TreeAdmission {
         asker.gone = true;
         long[] claimsKbps = claims.aboveKbps(takesNothing || !holds.wasScarce() ? 0 : asker.rank);
         asker.gone = false;
-        KeptRoom kept = new KeptRoom(plan, asker, former, claimsKbps, claims.reservedKbps(refusedAbove(seat), draft.lineup));
+        KeptRoom kept =
+                new KeptRoom(plan, asker, former, claimsKbps, claims.reservedKbps(refusedAbove(seat), draft.lineup));
         if (former != null) {
             plan.move(former, Preference.PARKED, false);
             former.gone = true;
