@@ -45,7 +45,8 @@ class SimulationTest {
         "CONGESTION, 6",
         "LINES, 10",
         "HOMES, 3",
-        "STARVED, 4"
+        "STARVED, 4",
+        "TREE, 6"
     })
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
         Campaign campaign = Campaign.run(mix, 1, seeds, 2, (outcome, done) -> {});
