@@ -12,7 +12,7 @@ public final class LinkSources {
 
     private LinkSources() {}
 
-    /** @param link empty for the uplink */
+    /** For the uplink, whose name is empty, that is the source itself. */
     public static String named(String source, String link) {
         return link.isEmpty() ? source : source + ON + link;
     }

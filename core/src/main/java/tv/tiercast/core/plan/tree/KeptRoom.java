@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.tree;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,7 +9,7 @@ import tv.tiercast.core.ledger.Ledger;
 /** The room that a request must leave on the links of its way, for higher priorities that wait or were refused. */
 final class KeptRoom {
     /** @param leastKbps before the request, by the last rank that keeps its tiers, from none */
-    private record Link(LinkFeed feed, long claimedKbps, long reservedKbps, int tiers, long[] leastKbps) {}
+    private record Link(LinkFeed feed, long claimedKbps, long reservedKbps, int tiers, LongList leastKbps) {}
 
     private final TreePlan plan;
     private final TreeCohort asker;
@@ -24,7 +25,7 @@ final class KeptRoom {
                 long[] leastKbps = IntStream.range(-1, asker.rank)
                         .mapToLong(rank -> plan.leastKbps(link, rank))
                         .toArray();
-                links.add(new Link(feed, claimedKbps[link], reservedKbps[link], feed.tiers(), leastKbps));
+                links.add(new Link(feed, claimedKbps[link], reservedKbps[link], feed.tiers(), LongList.of(leastKbps)));
             }
         }
     }
@@ -39,7 +40,7 @@ final class KeptRoom {
             int link = kept.feed.link;
             long leftKbps = plan.budgetKbps(link) - kept.claimedKbps;
             boolean addsForGood = IntStream.range(-1, asker.rank)
-                    .anyMatch(rank -> plan.leastKbps(link, rank) > kept.leastKbps[rank + 1]);
+                    .anyMatch(rank -> plan.leastKbps(link, rank) > kept.leastKbps.getLong(rank + 1));
             boolean opensGroup = aboveLowest && kept.claimedKbps > 0 && (kept.tiers >> asker.tier & 1) == 0;
             if ((addsForGood && plan.leastKbps(link, asker.rank - 1) + kept.reservedKbps > leftKbps)
                     || (opensGroup && plan.leastKbps(link, asker.rank) > leftKbps)) {
