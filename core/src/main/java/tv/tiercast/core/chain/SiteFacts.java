@@ -1,7 +1,6 @@
 package tv.tiercast.core.chain;
 
 import java.util.Arrays;
-import java.util.List;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LinkKbps;
@@ -13,7 +12,6 @@ import tv.tiercast.protocol.chain.StepCounts;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Owner;
-import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
@@ -41,7 +39,7 @@ public record SiteFacts(
         long refusedUntilWallMs) {
 
     public static SiteFacts of(Ledger ledger) {
-        List<Refusal> refused = ledger.refusals().isEmpty() ? List.of() : RefusedDemand.of(ledger, 0);
+        RefusedDemand.Count refused = RefusedDemand.count(ledger);
         return new SiteFacts(
                 ledger.site(),
                 ledger.version(),
@@ -55,8 +53,8 @@ public record SiteFacts(
                 ledger.parked(),
                 ledger.rationed(),
                 ledger.groups().carried(),
-                refused.size(),
-                refused.isEmpty() ? 0 : ledger.refusals().lapseWallMs(refused.get(refused.size() - 1)::equals));
+                refused.viewers(),
+                refused.untilWallMs());
     }
 
     /** On the uplink. */
