@@ -117,7 +117,7 @@ class Site:
         catalog = [{"number": channel, "name": f"ch{channel}", "tiers": [
             {"kbps": kbps, "height": 360 * (rung + 1), "fps": 25, "codec": "h264",
              "address": f"{HEAD_END}@{tier_group(channel, rung)}:5004"} for rung, kbps in enumerate(tiers_kbps)]} for channel in numbers]
-        site = {"site": 0, "uplink_mbps": 10000, **({"links": self.links} if self.links else {})}
+        site: dict[str, Any] = {"site": 0, "uplink_mbps": 10000, **({"links": self.links} if self.links else {})}
         (self.folder / "network.yaml").write_text(json.dumps({"sites": [site], "channels": catalog}, indent=1))
         (self.folder / "channels.csv").write_text(
             "number,address\n" + "".join(f"{channel},{scheme}{box_group(channel)}:{box_port(channel)}\n" for channel in numbers))

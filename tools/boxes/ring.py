@@ -45,7 +45,7 @@ class Ring:
         (folder / "ports.csv").write_text("viewer,port,igmp_address,igmp_device,priority,line_mbps\n" + "".join(
             f"{line},{branch}/home{line},{host_of(line)},tv,{priority},50\n" for line, (branch, _, _, priority) in HOMES.items()))
         with ThreadPoolExecutor() as pool:
-            clips = [pool.submit(encode, folder / f"{rung}.ts", rung, kbps, "160x90", 240) for rung, kbps in enumerate(TIERS_KBPS)]
+            clips = [pool.submit(encode, folder / f"{rung}.ts", rung, kbps, "160x90", 360) for rung, kbps in enumerate(TIERS_KBPS)]
             self.site.start(2, TIERS_KBPS, relays=1)
         broadcast([(each.result(), kbps) for each, kbps in zip(clips, TIERS_KBPS)], 2)
         self.players: dict[int, Player] = {}
