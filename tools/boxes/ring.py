@@ -31,8 +31,8 @@ def lay_branch(branch: str) -> dict[int, str]:
     homes = {}
     for line in (line for line, home in HOMES.items() if home[0] == branch):
         holder, homes[line] = new_stack()
-        ip([f"link add line{line} master olt up type veth peer name tv{line} netns {holder}",
-            f"link set line{line} type bridge_slave mcast_flood off"], enter_switch)
+        # With mcast_flood off, a Linux bridge would hold back the relay's queries too.
+        ip([f"link add line{line} master olt up type veth peer name tv{line} netns {holder}"], enter_switch)
         ip([f"addr add {host_of(line)} dev tv{line}", f"link set tv{line} up", f"route add default dev tv{line}"], homes[line])
     return homes
 
