@@ -87,6 +87,7 @@ class TreeChainTest extends ScriptedChain {
         watch(tv, 0);
 
         await(() -> LinkBudgets.effectiveKbps(forwarder.delivered().budget())[1] == 100);
-        assertThat(LinkTerms.putsOff(forwarder.delivered().budget())).isFalse();
+        assertThat(LinkBudgets.configsOf(forwarder.delivered().budget()).get(0).getPutOff())
+                .isFalse();
     }
 }
