@@ -178,7 +178,29 @@ The fuzzer does not judge whether a lower priority takes room that a higher wait
 | Simulated seed 24 | Claims kept too much. By reading, they were summed by rank, and counted a group twice. | One difference over all ranks |
 | Simulated seed 36 | A lower priority took a claimant's room. By reading, that claim had lost to its equals. | The largest single step is kept too. |
 
-Two in 60 suggests that more such cases remain.
+### The checker on every link
+
+The checker's rules by link were written from the promises, before their author had read the planner. Its budget rules run once for each link. Its rules about taken room need only a lower bound on one link, so they run on each link too.
+Whether a better tier *fits* needs one plan for all links, which `GivingWay` makes as the promise words it. `BranchesTest` plants faults beside the right deeds. The mix `tree` gives other mixes' sites trees of one to three levels, and aims most of their cuts at links.
+
+| Fresh seeds | Failed | Then mended |
+|---|---|---|
+| 1-100 | 8 | A request sat on an open higher tier that took a claim's room on its branch. Claims were counted with the asker's old group gone, so it was refused for room that nobody could use. Floors ignored devices' own lowest tiers. Rides took a branch's room. |
+| 101-400 | 16 | Claims named tiers above the goal, and too little for a viewer that would move alone. A ride counted as an entitlement. `joins_may_park` was ignored. The greedy fit missed room under `max_groups`, so `GiveWay` now tries the promise's own way last. |
+| 2001-2450 | 8 | Without last resorts, a weak link parked somebody where devices have different lowest tiers. |
+| 3001-3400 | 2 | Another viewer's ride hid what a request took of a refused one's room. A join parked past such a refusal. |
+| 4001-4400 | 1 | |
+
+No seed broke `budget`, `handoff` or `durable`. One finding was the checker's own mistake: it summed floors over a way, where each link must be judged by itself.
+Seeds 276, 2182, 2327, 2337 and 4183 were not mended. In four a lower priority gains room that a higher one waits for, mostly while a channel is regrouped. In 2337 a request is refused for claims that the checker finds too large, which is untraced.
+The mends came from the checker's author, so the later seeds are a less independent test than the first.
+
+On 36 seeds of nine mixes without trees, the histories were byte for byte those of the code before, and so were the checker's counts.
+
+`ChainJudge` excuses any step that lowers some link and raises nobody, so it would not notice a cut that adds to another link past its reading. The checker does. `ExactSolver`'s model of a tree is right, by reading.
+
+**Real video.** `tools/boxes/ring.py --shaped` puts ffmpeg, GStreamer and VLC behind two snooping switches, and shrinks the east's cable before Tiercast is told. In one run, the two homes in the west lost no picture through the east's cut and its failure.
+An uplink of 3.1 Mbit/s had all five homes on two channels of 1.5 Mbit/s, which no half of it could carry. There the ring is the site's uplink, above the bridge.
 
 ## What is left
 
