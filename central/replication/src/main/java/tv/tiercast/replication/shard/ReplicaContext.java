@@ -1,7 +1,10 @@
 package tv.tiercast.replication.shard;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.raft.RaftCore;
@@ -17,6 +20,8 @@ final class ReplicaContext {
 
     private static final long STALL_MS = 200;
     private static final long AFTER_STALL_MS = 2_000;
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaContext.class);
+    private static final long STANDSTILL_MS = 1_000;
     private static final long COLD_MS = 20_000;
     private static final long FRESH_MS = 10_000;
     private static final long LONGEST_LISTEN_MS = 250;
@@ -29,13 +34,22 @@ final class ReplicaContext {
     final DiskWatch disk;
     final boolean hadState;
     final Slowness slowness = new Slowness(this);
+    private final BooleanSupplier lacksClients;
     private long nowMs;
     private long listenedMs;
     private long tickedAtMs;
     private long stalledAtMs = -AFTER_STALL_MS;
 
     ReplicaContext(
-            int number, Loop loop, ReplicaHost host, RaftCore raft, Loader loader, DiskWatch disk, boolean hadState) {
+            int number,
+            Loop loop,
+            ReplicaHost host,
+            RaftCore raft,
+            Loader loader,
+            DiskWatch disk,
+            boolean hadState,
+            BooleanSupplier lacksClients) {
+        this.lacksClients = lacksClients;
         this.number = number;
         this.loop = loop;
         this.host = host;
@@ -61,6 +75,9 @@ final class ReplicaContext {
 
     void tick() {
         long clockMs = loop.nowMs();
+        if (clockMs - tickedAtMs >= STANDSTILL_MS) {
+            LOG.info("The thread of shard {} has stood still for {} ms", number, clockMs - tickedAtMs);
+        }
         listenedMs += Math.min(LONGEST_LISTEN_MS, clockMs - tickedAtMs);
         stalledAtMs = clockMs - tickedAtMs > STALL_MS ? nowMs : stalledAtMs;
         tickedAtMs = clockMs;
@@ -77,9 +94,9 @@ final class ReplicaContext {
         return hadState && nowMs < COLD_MS;
     }
 
-    /** Whether it is so cold that even another cold replica would lead better, since its sites are still shaking hands. */
-    boolean isFresh() {
-        return hadState && nowMs < FRESH_MS;
+    /** Whether even a cold replica would lead better, since this one's clients are still shaking hands. */
+    boolean lacksClients() {
+        return (hadState && nowMs < FRESH_MS) || lacksClients.getAsBoolean();
     }
 
     /** Whether its loop has lately stood still, as on a machine that is short of CPU. */
