@@ -186,7 +186,7 @@ Whether a better tier *fits* needs one plan for all links, which `GivingWay` mak
 | Fresh seeds | Failed | Then mended |
 |---|---|---|
 | 1-100 | 8 | A request sat on an open higher tier that took a claim's room on its branch. Claims were counted with the asker's old group gone, so it was refused for room that nobody could use. Floors ignored devices' own lowest tiers. Rides took a branch's room. |
-| 101-400 | 16 | Claims named tiers above the goal, and too little for a viewer that would move alone. A ride counted as an entitlement. `joins_may_park` was ignored. The greedy fit missed room under `max_groups`, so `GiveWay` now tries the promise's own way last. |
+| 101-400 | 17 | Claims named tiers above the goal, and too little for a viewer that would move alone. A ride counted as an entitlement. `joins_may_park` was ignored. The greedy fit missed room under `max_groups`, so `GiveWay` now tries the promise's own way last. |
 | 2001-2450 | 8 | Without last resorts, a weak link parked somebody where devices have different lowest tiers. |
 | 3001-3400 | 2 | Another viewer's ride hid what a request took of a refused one's room. A join parked past such a refusal. |
 | 4001-4400 | 1 | |
