@@ -35,7 +35,8 @@ public final class RefusedDemand {
     private static boolean isUnmet(Ledger ledger, ForRoom refused) {
         int link = ledger.tree().isEmpty()
                 ? LinkTree.UPLINK
-                : Math.max(LinkTree.UPLINK, ledger.tree().named(refused.refusal().getLink()));
+                : Math.max(
+                        LinkTree.UPLINK, ledger.tree().named(refused.refusal().getLink()));
         if (refused.neededKbps() <= ledger.budgetKbps(link) - ledger.loadKbps(link)) {
             return false;
         }
