@@ -1,6 +1,8 @@
 package tv.tiercast.core.chain;
 
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.ledger.Budget;
@@ -24,9 +26,13 @@ public record Declared(DeclaredBudget message) {
         return message.getRevision();
     }
 
-    /** A budget that has nothing else. */
+    /** A budget that has nothing else. It lists those of all links together, so it has no figure of its own. */
     public Budget asBudget() {
-        return joinedWith(Budget.getDefaultInstance());
+        return Budget.newBuilder()
+                .setRevision(revision())
+                .addAllDeclarations(message.getDeclarationsList())
+                .addAllRefused(message.getRefusedList())
+                .build();
     }
 
     /** See {@link Budgets#takeOrRefuse}. */
@@ -38,9 +44,9 @@ public record Declared(DeclaredBudget message) {
         return revised(Budgets.expire(asBudget(), wallMs));
     }
 
-    /** What a budget would allow with these declarations in place of its own. No step but an early cut is stored above it. */
-    public long limitKbps(Budget ledgers) {
-        return Budgets.effectiveKbps(underShareOf(ledgers));
+    /** What a budget's links would allow with these declarations in place of their own. No step but an early cut is stored above it. */
+    public LinkKbps limits(Budget ledgers) {
+        return LinkKbps.allowedBy(underShareOf(ledgers));
     }
 
     /** What a ledger's budget becomes once its site has taken these declarations and these terms. */
@@ -62,17 +68,13 @@ public record Declared(DeclaredBudget message) {
     }
 
     private Budget underShareOf(Budget ledgers) {
-        return Budgets.withTvShare(joinedWith(ledgers), Budgets.tvShare(ledgers));
-    }
-
-    private Budget joinedWith(Budget sites) {
-        return sites.toBuilder()
+        Budget revised = ledgers.toBuilder()
                 .setRevision(revision())
-                .clearDeclarations()
-                .addAllDeclarations(message.getDeclarationsList())
                 .clearRefused()
                 .addAllRefused(message.getRefusedList())
                 .build();
+        return Budgets.withTvShare(
+                LinkBudgets.withDeclarations(revised, message.getDeclarationsList()), Budgets.tvShare(ledgers));
     }
 
     /** With the declarations of this budget. */
@@ -83,7 +85,7 @@ public record Declared(DeclaredBudget message) {
     private Declared numbered(Budget budget, long revision) {
         return new Declared(DeclaredBudget.newBuilder()
                 .setRevision(revision)
-                .addAllDeclarations(budget.getDeclarationsList())
+                .addAllDeclarations(LinkBudgets.declarations(budget))
                 .addAllRefused(budget.getRefusedList())
                 .build());
     }

@@ -1,7 +1,10 @@
 package tv.tiercast.core.chain;
 
+import java.util.Arrays;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.ledger.RefusedDemand;
 import tv.tiercast.core.ledger.SavedHolds;
 import tv.tiercast.protocol.chain.ChainStep;
@@ -27,7 +30,7 @@ public record SiteFacts(
         Budget budget,
         long budgetKbps,
         Holds holds,
-        long loadKbps,
+        LinkKbps loads,
         int viewers,
         int parked,
         int rationed,
@@ -45,13 +48,18 @@ public record SiteFacts(
                 ledger.budget(),
                 ledger.budgetKbps(),
                 ledger.holds().saved(),
-                ledger.loadKbps(),
+                LinkKbps.carriedBy(ledger),
                 ledger.size(),
                 ledger.parked(),
                 ledger.rationed(),
                 ledger.groups().carried(),
                 refused.viewers(),
                 refused.untilWallMs());
+    }
+
+    /** On the uplink. */
+    public long loadKbps() {
+        return loads.kbps(LinkTree.UPLINK);
     }
 
     static SiteFacts of(ChainStep saved) {
@@ -88,14 +96,25 @@ public record SiteFacts(
                 terms.hasBudget() ? terms.getBudget() : budget,
                 terms.hasBudget() ? Budgets.effectiveKbps(terms.getBudget()) : budgetKbps,
                 SavedHolds.savedAfter(holds, terms),
-                step.counts());
+                step.counts(),
+                terms.hasBudget() ? LinkKbps.NOTHING : loads);
     }
 
     /** The step that has led to these facts, with their counts. */
     public ChainStep countedIn(ChainStep step) {
+        return countedIn(step, LinkKbps.NOTHING);
+    }
+
+    /** The same without the links that carry what they did before. A step with a budget lists them all. */
+    ChainStep countedIn(ChainStep step, LinkKbps before) {
+        StepCounts.Builder counts = step.getCounts().toBuilder().clearLink().clearLinkLoadKbps();
+        for (int link = 1; link < loads.size(); link++) {
+            if (link >= before.size() || loads.kbps(link) != before.kbps(link)) {
+                counts.addLink(link).addLinkLoadKbps(loads.kbps(link));
+            }
+        }
         return step.toBuilder()
-                .setCounts(step.getCounts().toBuilder()
-                        .setLoadKbps(loadKbps)
+                .setCounts(counts.setLoadKbps(loadKbps())
                         .setViewers(viewers)
                         .setParked(parked)
                         .setRationed(rationed)
@@ -103,6 +122,22 @@ public record SiteFacts(
                         .setRefused(refused)
                         .setRefusedUntilWallMs(refusedUntilWallMs))
                 .build();
+    }
+
+    private static LinkKbps loadsAfter(LinkKbps before, Budget budget, StepCounts counts) {
+        StepLimits.require(
+                budget.getLinksCount() <= LinkTree.MAX_LINKS && counts.getLinkCount() == counts.getLinkLoadKbpsCount(),
+                "its links are impossible");
+        long[] kbps = new long[1 + budget.getLinksCount()];
+        Arrays.setAll(kbps, link -> link < before.size() ? before.kbps(link) : 0);
+        kbps[LinkTree.UPLINK] = counts.getLoadKbps();
+        for (int i = 0; i < counts.getLinkCount(); i++) {
+            int link = counts.getLink(i);
+            StepLimits.require(
+                    link >= 1 && link < kbps.length && counts.getLinkLoadKbps(i) >= 0, "its links are impossible");
+            kbps[link] = counts.getLinkLoadKbps(i);
+        }
+        return LinkKbps.of(budget, link -> kbps[link]);
     }
 
     private static SiteFacts opened(SiteSnapshot opening, StepCounts counts) {
@@ -114,7 +149,8 @@ public record SiteFacts(
                 opening.getBudget(),
                 Budgets.effectiveKbps(opening.getBudget()),
                 SavedHolds.savedPartOf(opening.getHolds()),
-                counts);
+                counts,
+                LinkKbps.NOTHING);
     }
 
     private static SiteFacts counted(
@@ -125,7 +161,8 @@ public record SiteFacts(
             Budget under,
             long underKbps,
             Holds held,
-            StepCounts counts) {
+            StepCounts counts,
+            LinkKbps before) {
         return new SiteFacts(
                 site,
                 version,
@@ -134,7 +171,7 @@ public record SiteFacts(
                 under,
                 underKbps,
                 held,
-                counts.getLoadKbps(),
+                loadsAfter(before, under, counts),
                 counts.getViewers(),
                 counts.getParked(),
                 counts.getRationed(),

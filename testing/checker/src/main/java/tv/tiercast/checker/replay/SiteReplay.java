@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import tv.tiercast.checker.history.BranchReading;
 import tv.tiercast.checker.history.RequestSent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.protocol.viewer.Answer;
@@ -62,11 +63,23 @@ public final class SiteReplay {
                 rules.forEach(rule -> rule.onInferred(event.getInferred(), sentUs));
                 site.setInferred(event.getInferred(), sentUs);
             }
+            case BRANCH -> {
+                BranchReading reading = event.getBranch();
+                site.links().stream()
+                        .filter(link -> link.isNamed(reading.getLink()))
+                        .forEach(link -> link.setReading(
+                                reading.hasKbps() ? reading.getKbps() : Long.MAX_VALUE,
+                                reading.getDueUs(),
+                                Math.max(atUs, reading.getDueUs())));
+            }
             case UPLINK ->
-                site.setReading(
-                        event.getUplink().hasReadingKbps() ? event.getUplink().getReadingKbps() : Long.MAX_VALUE,
-                        event.getUplink().getDueUs(),
-                        Math.max(atUs, event.getUplink().getDueUs()));
+                site.uplink()
+                        .setReading(
+                                event.getUplink().hasReadingKbps()
+                                        ? event.getUplink().getReadingKbps()
+                                        : Long.MAX_VALUE,
+                                event.getUplink().getDueUs(),
+                                Math.max(atUs, event.getUplink().getDueUs()));
             default -> {}
         }
     }
@@ -83,6 +96,7 @@ public final class SiteReplay {
         viewer.describe(sent.getDevice(), sent.getPriorityValue());
         String port = viewer.lines().isEmpty() ? sent.getPort() : "";
         if (!port.isEmpty()) {
+            viewer.setWay(site.branches().wayOf(port));
             viewer.share(lines.computeIfAbsent(port, name -> new LineMates(site, name, true)));
         }
         for (int end = port.length(); end > 0; end = port.lastIndexOf('/', end - 1)) {

@@ -14,6 +14,7 @@ import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.checker.replay.ReplayedViewer;
 import tv.tiercast.protocol.config.ChannelRule;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.FavouredChannel;
@@ -67,6 +68,7 @@ final class FavourRule implements PromiseRule {
             commit.placements().stream()
                     .filter(move -> move.to().isParked()
                             && !move.from().isParked()
+                            && hasNoNarrowerLink(move.viewer(), commit)
                             && hasOneLowestTier(move.to().channel(), catalog))
                     .findFirst()
                     .ifPresent(move -> report(
@@ -174,6 +176,11 @@ final class FavourRule implements PromiseRule {
                 .filter(channel -> channel.getChannel() == tier.getChannel() && channel.getReserveKbps() != 0)
                 .anyMatch(channel -> channel.getReserveKbps() == tier.getKbps()
                         || lowestRates(tier.getChannel(), catalog).contains(tier.getKbps()));
+    }
+
+    /** A reserved tier takes no room below the uplink. */
+    private static boolean hasNoNarrowerLink(ReplayedViewer viewer, Commit commit) {
+        return viewer.way().stream().allMatch(link -> commit.budgets().kbps(link) >= commit.budgetKbps());
     }
 
     /** Otherwise a device that cannot play it, or {@code max_groups}, may be what parks a viewer. */

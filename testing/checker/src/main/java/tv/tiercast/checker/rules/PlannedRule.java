@@ -9,16 +9,19 @@ import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.PlannedCut;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedLink;
 import tv.tiercast.checker.replay.ReplayedSite;
 
 /** A planned budget is fitted by its start wherever nothing is failing, and no fault has it bind before its time. */
 final class PlannedRule implements PromiseRule {
     private final ReplayedSite site;
+    private final ReplayedLink link;
     private final List<PlannedCut> unreported;
 
-    PlannedRule(ReplayedSite site) {
+    PlannedRule(ReplayedSite site, ReplayedLink link) {
         this.site = site;
-        this.unreported = new ArrayList<>(site.declarations().planned().toList());
+        this.link = link;
+        this.unreported = new ArrayList<>(link.declarations().planned().toList());
     }
 
     @Override
@@ -34,9 +37,9 @@ final class PlannedRule implements PromiseRule {
     }
 
     private boolean reports(PlannedCut cut, long atUs) {
-        long budgetKbps = site.table().budgetKbps();
+        long budgetKbps = link.budgetKbps();
         long calmFromUs = atUs - SETTLE_US;
-        boolean early = budgetKbps == cut.kbps() && !site.wasCappedAt(budgetKbps, Long.MIN_VALUE, atUs + SLACK_US);
+        boolean early = budgetKbps == cut.kbps() && !link.wasCappedAt(budgetKbps, Long.MIN_VALUE, atUs + SLACK_US);
         boolean late = budgetKbps > cut.kbps()
                 && cut.startUs() <= atUs
                 && atUs + SLACK_US < cut.endUs()
@@ -48,8 +51,9 @@ final class PlannedRule implements PromiseRule {
                     Promise.BUDGET,
                     null,
                     atUs,
-                    "its budget is " + budgetKbps + " kbit/s, " + Math.abs(atUs - cut.startUs()) / 1_000
-                            + (early ? " ms before" : " ms after") + " the start of a planned " + cut.kbps());
+                    link.heading() + "its budget is " + budgetKbps + " kbit/s, "
+                            + Math.abs(atUs - cut.startUs()) / 1_000 + (early ? " ms before" : " ms after")
+                            + " the start of a planned " + cut.kbps());
         }
         return early || late;
     }
