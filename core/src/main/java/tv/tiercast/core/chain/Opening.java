@@ -10,8 +10,8 @@ import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkKbps;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
@@ -49,8 +49,24 @@ final class Opening {
         tableVersion = table.version();
         logged = stored == null ? null : stored.end();
         standbysCut = source.sure().equals(delivered) && delivered.version() > table.version()
-                ? table.uplink().setCutKbps(delivered.budgetKbps()).build()
+                ? cutBetween(table, delivered)
                 : UnheardCut.getDefaultInstance();
+    }
+
+    private static UnheardCut cutBetween(Ledger table, Ledger fallenBack) {
+        UnheardCut.Builder cut = table.uplink().setCutKbps(fallenBack.budgetKbps());
+        for (int link = 1; link < table.tree().size(); link++) {
+            if (fallenBack.budgetKbps(link) < table.loadKbps(link)) {
+                cut.putLinks(
+                        table.tree().name(link),
+                        UnheardCut.newBuilder()
+                                .setCutKbps(fallenBack.budgetKbps(link))
+                                .setBudgetKbps(table.budgetKbps(link))
+                                .setLoadKbps(table.loadKbps(link))
+                                .build());
+            }
+        }
+        return cut.build();
     }
 
     OpeningSource source() {
@@ -58,8 +74,8 @@ final class Opening {
     }
 
     /** Before it is fitted. */
-    long loadKbps() {
-        return newest.loadKbps();
+    LinkKbps loads() {
+        return LinkKbps.carriedBy(newest);
     }
 
     /** An older catalog would take away channels and tiers that viewers have. */
@@ -112,7 +128,8 @@ final class Opening {
         return !source.rollsForward()
                 && newest.version() == tableVersion
                 && table.parked() == 0
-                && table.budgetKbps() == Budgets.effectiveKbps(budget)
+                && LinkKbps.allowedBy(table.budget()).equals(LinkKbps.allowedBy(budget))
+                && table.tree().updatedTo(budget).equals(table.tree())
                 && catalog.under(budget).isThatOf(table);
     }
 

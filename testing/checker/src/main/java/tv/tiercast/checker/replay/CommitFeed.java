@@ -29,7 +29,7 @@ final class CommitFeed {
     private SiteTiers tiers = SiteTiers.getDefaultInstance();
     private @Nullable Catalog whole;
     private @Nullable Catalog own;
-    private long budgetKbps;
+    private ByLink budgets;
     private long decidedAfterUs = Long.MIN_VALUE / 2;
     private long undatedAfterUs;
     private long acceptedUs;
@@ -42,6 +42,7 @@ final class CommitFeed {
     CommitFeed(ReplayedSite site, List<PromiseRule> rules) {
         this.site = site;
         this.rules = rules;
+        this.budgets = site.table().budgets();
     }
 
     /** Call before the table changes. */
@@ -75,6 +76,10 @@ final class CommitFeed {
         openingVersion = opening;
     }
 
+    ByLink budgetsAfter(Decision decision) {
+        return site.branches().budgets(decision.getBudgetKbps(), decision.getLinkBudgetKbpsMap());
+    }
+
     boolean isHidden() {
         return hidden;
     }
@@ -98,13 +103,13 @@ final class CommitFeed {
         version = delivery.getVersion();
         configVersion = delivery.getConfigVersion();
         tiers = delivery.getTiers();
-        budgetKbps = delivery.getBudgetKbps();
+        budgets = site.table().budgets();
         commit(Kind.JUMP, placements);
     }
 
     void onRecord(Kind kind, Decision decision, Function<ReplayedViewer, Place> held) {
         SiteRecord record = decision.getRecord();
-        budgetKbps = decision.getBudgetKbps();
+        budgets = budgetsAfter(decision);
         version = record.getVersion();
 
         configVersion = record.getConfigVersion() == 0 ? configVersion : record.getConfigVersion();
@@ -147,7 +152,7 @@ final class CommitFeed {
     void readSnapshot(Decision decision, BiConsumer<ReplayedViewer, Place> onPlace) {
         SiteSnapshot snapshot = decision.getSnapshot();
         hidden = false;
-        budgetKbps = decision.getBudgetKbps();
+        budgets = budgetsAfter(decision);
         version = snapshot.getVersion();
         configVersion = snapshot.getConfigVersion();
         tiers = snapshot.getBudget().getTiers();
@@ -227,7 +232,7 @@ final class CommitFeed {
         Commit commit = new Commit(
                 kind,
                 version,
-                budgetKbps,
+                budgets,
                 catalog(),
                 decidedAfterUs,
                 acceptedUs,
