@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record Commit(
         Kind kind,
         long version,
-        long budgetKbps,
+        ByLink budgets,
         @Nullable Catalog catalog,
         long decidedAfterUs,
         long acceptedUs,
@@ -89,6 +89,10 @@ public record Commit(
         public Refused(ReplayedViewer viewer, int channel, @Nullable Catalog catalog) {
             this(viewer, channel, catalog == null ? viewer.priority() : catalog.priority(viewer, channel));
         }
+    }
+
+    public long budgetKbps() {
+        return budgets.kbps(Branches.UPLINK);
     }
 
     /** The tier that the viewer had when this was planned. */

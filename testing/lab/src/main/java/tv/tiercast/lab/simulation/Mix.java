@@ -39,5 +39,7 @@ public enum Mix {
     /** Uplinks shrink with no reading, and feeds lose packets, so that forwarders must infer what gets through. */
     CONGESTION,
     /** Viewers change channel in a shortage, while stores take seconds and agents and viewers stall. The checker is not told. */
-    STARVED
+    STARVED,
+    /** A plot of another mix, at sites with trees of links that bind and are cut. */
+    TREE
 }
