@@ -92,6 +92,7 @@ public final class ViewerCalls {
         String context = Explanations.lineLoss(trace.getDamage())
                 + Explanations.damage(trace.getDamage())
                 + Explanations.override(ruling)
+                + Explanations.refusedOnLink(copy.getRefusedList(), request.getViewer())
                 + Explanations.caveat(site);
         Optional<Change> storedMove = copy.getLedger().getUnconfirmedList().stream()
                 .filter(move -> move.getViewer() == request.getViewer())
@@ -112,7 +113,8 @@ public final class ViewerCalls {
             return viewer.setExplanation(Explanations.absent(found.doubt()) + stored + context)
                     .build();
         }
-        int link = SiteCalls.linksBySlot(copy, ledger)[slot];
+        int[] links = SiteCalls.linksBySlot(copy, ledger);
+        int link = links[slot];
         Place.Builder place = place(index, ledger, slot, link);
         Darkness.Cause dark = new Darkness(copy.getState().getVitalsList()).ofViewer(ledger, slot);
         String unconfirmed = Explanations.unconfirmed(site, ledger.kbps(slot));
@@ -126,16 +128,12 @@ public final class ViewerCalls {
                     .setExplanation(Explanations.dark(dark) + stored + context)
                     .build();
         }
+        Lineup lineup = index.lineup().under(ledger.budget());
+        StreamMates mates = new StreamMates(lineup, ledger, slot, links);
+        PlaceExplanation own = new PlaceExplanation(lineup, ledger, slot, link, backend.wallMs(), blame, loweredWallMs);
         return viewer.setPlace(place)
-                .setExplanation(new PlaceExplanation(
-                                        index.lineup().under(ledger.budget()),
-                                        ledger,
-                                        slot,
-                                        link,
-                                        backend.wallMs(),
-                                        blame,
-                                        loweredWallMs)
-                                .words()
+                .setExplanation(mates.obstacle().orElseGet(own::words)
+                        + mates.words()
                         + stored
                         + Explanations.delivery(trace, ledger.number(slot))
                         + context)
@@ -223,6 +221,7 @@ public final class ViewerCalls {
                 .setScore(Units.roundedScore(fit.score()))
                 .setGoal(Units.roundedScore(fit.goal()))
                 .setMinScore(Units.roundedScore(lineup.minScore(ledger.plannedRank(slot))))
+                .addAllWay(ledger.tree().wayTo(ledger.link(slot)))
                 .setLink(LinkState.describe(link));
         Ladder ladder = lineup.under(ledger.budget()).ladder(ledger.channel(slot));
         int device = lineup.device(ledger.device(slot));

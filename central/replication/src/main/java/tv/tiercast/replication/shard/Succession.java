@@ -174,6 +174,8 @@ final class Succession {
             TreeSet<Integer> others = new TreeSet<>(shard.placement().replicas());
             others.addAll(shard.otherMembers());
             others.remove(shard.self());
+            // The lost leader would read it on its return, and stand with the longest log against its successor.
+            others.removeIf(id -> id == lastLeader && !shard.host.isUp(id));
             others.forEach(id -> shard.send(id, PeerMessage.newBuilder().setVacancy(vacancy)));
         }
     }

@@ -145,6 +145,12 @@ final class Surveyor {
         if (ladder != null && row.mayHoldUndated()) {
             link = sessions.all().get(slot).withoutUndatedRaise(link, ladder, nowMs);
         }
+        if (ladder != null
+                && !LinkState.showsGoal(link)
+                && !row.mayHoldUndated()
+                && !(row.hasPort() && lines.limits(sessions.all().get(slot)))) {
+            link = survey.withWish(link, filter, ladder);
+        }
         boolean silent = filter.silentMs() >= ViewerBriefs.SILENCE_BRIEFED_AFTER_MS;
         if (silent != row.briefedAsSilent()) {
             row.setBriefedAsSilent(silent);
@@ -205,13 +211,9 @@ final class Surveyor {
 
     SecondLook lookAgain(Session session, long nowMs, long aheadMs) {
         // Only the division of a line says what its screens may have.
-        boolean onLine = lines.limits(session);
-        if (session.mayHoldUndated()
-                || (onLine && LinkState.isCrowded(Math.max(LinkState.NONE, session.surveyedLink())))) {
-            return SecondLook.NOTHING;
-        }
-        SecondLook look = survey.lookAgain(session.filter(), session.channel(), session.kbps(), nowMs, aheadMs);
-        return onLine ? look.withoutState() : look;
+        return session.mayHoldUndated() || lines.limits(session)
+                ? SecondLook.NOTHING
+                : survey.lookAgain(session.filter(), session.channel(), session.kbps(), nowMs, aheadMs);
     }
 
     /** Made anew for each sending, so that a repeated request does not carry an old measurement. */

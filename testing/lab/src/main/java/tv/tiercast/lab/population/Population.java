@@ -1,5 +1,6 @@
 package tv.tiercast.lab.population;
 
+import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.scenario.Event;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.config.ChannelConfig;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
@@ -72,7 +74,10 @@ public final class Population {
             network.getChannelsBuilderList().forEach(this::declareClipsCodec);
         }
         if (scenario.sites().linesPerPort() > 0) {
-            network.getPolicyBuilder().putPortKbps("pon*", scenario.sites().portKbps());
+            network.getPolicyBuilder()
+                    .putPortKbps(
+                            "b*/".repeat(scenario.sites().levels().size()) + "pon*",
+                            scenario.sites().portKbps());
         }
         if (scenario.channels().basicPackage() > 0) {
             network.addPackagesBuilder()
@@ -83,12 +88,14 @@ public final class Population {
                             .limit(scenario.channels().basicPackage())
                             .toList());
         }
+        List<LinkConfig> branches = scenario.sites().links();
         for (int site = 0; site < scenario.sites().count(); site++) {
             network.addSites(SiteConfig.newBuilder()
                     .setId(site)
                     .setName("site-" + site)
                     .setRegion("region-" + site / 60)
                     .setUplinkKbps(uplinkKbps(site))
+                    .addAllLinks(branches)
                     .setTvShare(1));
         }
         return network.build();
@@ -147,10 +154,15 @@ public final class Population {
     public String port(long viewer) {
         Scenario.Sites sites = scenario.sites();
         int first = firstOnLine(ViewerProfile.indexOf(viewer));
-        if (sites.linesPerPort() > 0) {
-            return "pon" + first / sites.screensPerLine() / sites.linesPerPort() + "/line" + first;
+        int pon = first / sites.screensPerLine() / Math.max(1, sites.linesPerPort());
+        StringBuilder around = new StringBuilder();
+        for (int level = 0, dealt = pon; level < sites.levels().size(); level++) {
+            int branches = sites.levels().get(level).branches();
+            around.append('b').append(dealt % branches).append('/');
+            dealt /= branches;
         }
-        return sites.screensPerLine() == 1 ? "" : "line" + first;
+        around.append(sites.linesPerPort() == 0 ? "" : "pon" + pon + "/");
+        return around.isEmpty() && sites.screensPerLine() == 1 ? "" : around + "line" + first;
     }
 
     /** The test pictures are H.264, and a box's first slate takes the codec that is declared. The scores stay as they were. */
@@ -198,6 +210,25 @@ public final class Population {
                     firstAudience(site).stream().map(this::typicalDemand).toList();
             return new Optimum(viewers, lineup.maxGroups()).needKbps();
         });
+    }
+
+    /** Of a link below the uplink, or without a name of the uplink. */
+    public long rateKbps(int site, String link) {
+        return link.isEmpty()
+                ? uplinkKbps(site)
+                : scenario.sites()
+                        .levels()
+                        .get(CharMatcher.is('/').countIn(link))
+                        .kbps();
+    }
+
+    /** The need of those who are behind a link below the uplink. */
+    public long needKbps(int site, String link) {
+        List<Demand> viewers = firstAudience(site).stream()
+                .filter(viewer -> port(viewer.id()).startsWith(link + "/"))
+                .map(this::typicalDemand)
+                .toList();
+        return new Optimum(viewers, lineup.maxGroups()).needKbps();
     }
 
     /** What a budget event makes a site's uplink. The first call for a site may take a few milliseconds. */

@@ -18,6 +18,7 @@ import tv.tiercast.core.chain.Rebuild;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.CutRecord;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.lab.conduct.RunLog;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.DeclaredBudget;
@@ -215,6 +216,7 @@ final class WatchedChain {
         decisions.add(Decision.newBuilder()
                 .setSnapshot(baseOf(chain))
                 .setBudgetKbps(ledger.budgetKbps())
+                .putAllLinkBudgetKbps(LinkBudgets.effectiveKbpsByName(ledger.budget()))
                 .build());
         for (ChainStep step : Steps.parsed(chain.getTailList())) {
             Decision.Builder decision = Decision.newBuilder();
@@ -224,7 +226,9 @@ final class WatchedChain {
             } else {
                 decision.setRecord(applyInRows(ledger, step.getRecord()));
             }
-            decisions.add(decision.setBudgetKbps(ledger.budgetKbps()).build());
+            decisions.add(decision.setBudgetKbps(ledger.budgetKbps())
+                    .putAllLinkBudgetKbps(LinkBudgets.effectiveKbpsByName(ledger.budget()))
+                    .build());
         }
         return decisions;
     }
