@@ -1,6 +1,8 @@
 package tv.tiercast.core.fit;
 
+import tv.tiercast.core.ledger.Copies;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
@@ -50,22 +52,44 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
         for (int tier = ladder.size() - 1; tier >= 0; tier--) {
             if ((options & 1 << tier) != 0 && reaches(ladder.score(device, tier, loss), goal)) {
                 goalKbps = ladder.kbps(tier);
-                carried |= ledger.groups().find(ladder.number(), goalKbps) != Ledger.NONE;
+                boolean open = ledger.carriesFor(slot, LinkTree.UPLINK, goalKbps);
+                carried |= open && shortLink(lineup, ledger, slot, goalKbps) == Ledger.NONE;
             }
         }
         Obstacle obstacle;
-        int goalCostKbps = lineup.charges().costKbps(ladder.number(), goalKbps);
+
         if (!LinkState.isFresh(link) && !ledger.isRationed(slot)) {
             obstacle = Obstacle.UNMEASURED;
         } else if (carried) {
             obstacle = Obstacle.DELAY;
-        } else if (goalCostKbps > roomKbps(ledger)) {
+        } else if (shortLink(lineup, ledger, slot, goalKbps) != Ledger.NONE) {
             obstacle = Obstacle.BUDGET;
         } else {
             boolean atLimit = ledger.groups().carried(ladder.number()) >= lineup.maxGroups();
             obstacle = atLimit ? Obstacle.GROUP_LIMIT : Obstacle.DELAY;
         }
         return new ViewerFit(score, goal, obstacle, goalKbps);
+    }
+
+    /** The link on a viewer's way that lacks the most room for a tier of its channel; or {@link Ledger#NONE}. */
+    public static int shortLink(Lineup lineup, Ledger ledger, int slot, int kbps) {
+        int channel = ledger.channel(slot);
+        int replacedKbps = ledger.copy(slot) == Copies.MULTICAST ? 0 : ledger.kbps(slot);
+        int shortest = Ledger.NONE;
+        long mostLackedKbps = 0;
+        for (int link = ledger.link(slot);
+                link != Ledger.NONE;
+                link = ledger.tree().parent(link)) {
+            int costKbps = link == LinkTree.UPLINK
+                    ? lineup.charges().costKbps(channel, kbps)
+                    : lineup.charges().wholeKbps(channel, kbps) - replacedKbps;
+            long lackedKbps = costKbps - roomKbps(ledger.budgetKbps(link), ledger.loadKbps(link));
+            if (lackedKbps > mostLackedKbps && !ledger.carriesFor(slot, link, kbps)) {
+                shortest = link;
+                mostLackedKbps = lackedKbps;
+            }
+        }
+        return shortest;
     }
 
     static boolean hasTier(Lineup lineup, Ledger ledger, int slot) {
@@ -83,11 +107,7 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
         return LinkState.lossPpm(link) / 1e6;
     }
 
-    /** The free uplink, less the hundredth of the budget that a site may hold back. */
-    public static long roomKbps(Ledger ledger) {
-        return roomKbps(ledger.budgetKbps(), ledger.loadKbps());
-    }
-
+    /** What a link has free, less the hundredth of its budget that a site may hold back. */
     static long roomKbps(long budgetKbps, long loadKbps) {
         return Math.max(0, budgetKbps - budgetKbps / 100 - loadKbps);
     }

@@ -33,7 +33,11 @@ public final class RefusedDemand {
     }
 
     private static boolean isUnmet(Ledger ledger, ForRoom refused) {
-        if (refused.neededKbps() <= ledger.budgetKbps() - ledger.loadKbps()) {
+        int link = ledger.tree().isEmpty()
+                ? LinkTree.UPLINK
+                : Math.max(
+                        LinkTree.UPLINK, ledger.tree().named(refused.refusal().getLink()));
+        if (refused.neededKbps() <= ledger.budgetKbps(link) - ledger.loadKbps(link)) {
             return false;
         }
         int slot = ledger.slotOf(refused.viewer());

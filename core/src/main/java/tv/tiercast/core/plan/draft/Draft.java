@@ -10,6 +10,7 @@ import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Copies;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
@@ -284,12 +285,17 @@ public final class Draft {
                 && ledger.channel(slot) == request.getChannel();
     }
 
-    /** Whether it gives such a viewer nothing but a newer ticket. */
+    /** Whether it gives such a viewer nothing but a newer ticket, for a port behind the same link. */
     public boolean onlyRenews(SiteRequest request) {
         int slot = ledger.slotOf(request.getViewer());
         return keepsPlace(request)
                 && ledger.priority(slot) == request.getPriority()
-                && !ledger.ticket(slot).equals(request.getTicket());
+                && !ledger.ticket(slot).equals(request.getTicket())
+                && (ledger.tree().isEmpty()
+                        || (ledger.link(slot)
+                                        == ledger.tree()
+                                                .linkOf(request.getTicket().getPort())
+                                && ledger.copy(slot) == Copies.of(request.getViewer(), request.getTicket())));
     }
 
     /** Whether a viewer with a picture asks for just what it has, as a player does under a new ticket. */
@@ -409,6 +415,17 @@ public final class Draft {
 
     public void move(Seat seat, int kbps) {
         move(editsOf(seat.channel), seat, kbps);
+    }
+
+    /** Lets an asker whose reports say nothing have a tier that reaches it anyway. Call it before {@link #classify}. */
+    public void admitUnmeasuredTo(Seat asker, int kbps) {
+        asker.ceilingKbps = asker.knowsGoal() ? asker.ceilingKbps : Math.max(asker.ceilingKbps, kbps);
+    }
+
+    /** Puts a seat where another planner has decided. */
+    public void place(Seat seat, int kbps, Seat.Cause cause) {
+        move(seat, kbps);
+        seat.cause = cause;
     }
 
     /** Gives a seat a picture for the least uplink: its best open group, or else its lowest option, if it has one. */

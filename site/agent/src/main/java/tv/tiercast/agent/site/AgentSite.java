@@ -61,7 +61,7 @@ public final class AgentSite implements Standing {
     final Keyring keyring;
     final Audience audience;
     final Briefings briefings;
-    final SiteLink link = new SiteLink(this::delivered);
+    final SiteLinks link = new SiteLinks(this::delivered);
     final SiteVitals vitals = new SiteVitals();
 
     final FigureReports figures;
@@ -257,11 +257,6 @@ public final class AgentSite implements Standing {
     public boolean knowsOnlyOfALaterEpoch() {
         return !ownership.owned()
                 && ownership.highestEpoch() > delivered().owner().getEpoch();
-    }
-
-    /** After a stall it goes on asking, since it must soon know again how long an answer usually takes. */
-    public boolean standsByAWellOwner() {
-        return !ownership.owned() && ownerDetector.isAtRest() && !ownerDetector.haveOwnLinksStalled();
     }
 
     public boolean standsByALivingOwner() {

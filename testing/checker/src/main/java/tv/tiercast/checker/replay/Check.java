@@ -26,7 +26,9 @@ public enum Check {
     PENDING_DECLARATION(Promise.BUDGET),
     RISE_UNDER_A_READING(Promise.BUDGET),
 
+    LOAD_OF_A_BRANCH(Promise.BUDGET),
     HANDOFF(Promise.HANDOFF),
+    HANDOFF_ON_A_BRANCH(Promise.HANDOFF),
 
     ADMISSION(Promise.NEVER_DROPPED),
 
@@ -38,6 +40,7 @@ public enum Check {
     LOWERING(Promise.PRIORITY),
     LOWERING_BY_FALLBACK(Promise.PRIORITY),
     LOWERING_BY_CUT(Promise.PRIORITY),
+    LOWERING_ON_A_BRANCH(Promise.PRIORITY),
     OPENING(Promise.PRIORITY),
     ENDED_CUT(Promise.PRIORITY),
     REFUSAL(Promise.PRIORITY),

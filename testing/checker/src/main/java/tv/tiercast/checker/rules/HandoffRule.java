@@ -4,6 +4,7 @@ import static tv.tiercast.checker.replay.Promise.HANDOFF;
 
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import tv.tiercast.checker.history.Fault;
@@ -11,8 +12,8 @@ import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedLink;
 import tv.tiercast.checker.replay.ReplayedSite;
-import tv.tiercast.checker.replay.ReplayedTable;
 import tv.tiercast.checker.replay.ReplayedViewer;
 import tv.tiercast.protocol.forwarder.Counters;
 
@@ -21,12 +22,13 @@ final class HandoffRule implements PromiseRule {
     private static final long LONGEST_US = 2_000_000;
 
     private final ReplayedSite site;
-    private final CarriedLimit carried;
+    private final List<CarriedLimit> carried;
     private final Map<ReplayedViewer, Long> sinceUs = new LinkedHashMap<>();
 
     HandoffRule(ReplayedSite site) {
         this.site = site;
-        this.carried = new CarriedLimit(site);
+        this.carried =
+                site.links().stream().map(link -> new CarriedLimit(site, link)).toList();
     }
 
     @Override
@@ -59,22 +61,30 @@ final class HandoffRule implements PromiseRule {
             if (move.handoffs() == 0) {
                 sinceUs.remove(move.viewer());
             } else if (sinceUs.putIfAbsent(move.viewer(), step.atUs()) == null) {
-                site.judge(Check.HANDOFF);
+                site.judge(move.viewer().way().size() == 1 ? Check.HANDOFF : Check.HANDOFF_ON_A_BRANCH);
             }
             if (move.handoffs() > 1) {
                 site.report(HANDOFF, move.viewer(), step.atUs(), "it holds " + (move.handoffs() + 1) + " groups");
             }
         }
         reportOverdue(step.atUs(), fromUs -> step.atUs() - fromUs);
-        ReplayedTable table = site.table();
-        if (table.loadKbps() + table.idleKbps() > carried.kbpsAt(step.atUs())
-                && table.assignedKbps() <= table.budgetKbps()) {
+        site.links().forEach(link -> checkLoad(link, step.atUs()));
+    }
+
+    private void checkLoad(ReplayedLink link, long atUs) {
+        int number = link.number();
+        long loadKbps = site.table().loadKbps(number);
+        if (loadKbps + site.table().idleKbps(number) > carried.get(number).kbpsAt(atUs)
+                && link.assignedKbps() <= link.budgetKbps()) {
             site.report(
                     HANDOFF,
-                    sinceUs.keySet().stream().findFirst().orElse(null),
-                    step.atUs(),
-                    "handoffs raise the load to " + table.loadKbps() + " kbit/s, over a budget of "
-                            + table.budgetKbps());
+                    sinceUs.keySet().stream()
+                            .filter(viewer -> viewer.isBehind(number))
+                            .findFirst()
+                            .orElse(null),
+                    atUs,
+                    link.heading() + "handoffs raise the load to " + loadKbps + " kbit/s, over a budget of "
+                            + link.budgetKbps());
         }
     }
 

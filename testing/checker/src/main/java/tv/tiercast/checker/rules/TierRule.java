@@ -10,6 +10,7 @@ import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedLink;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
 import tv.tiercast.protocol.ledger.DeadTier;
@@ -90,14 +91,16 @@ final class TierRule implements PromiseRule {
 
     private void checkRealLoad(SiteTiers streams, long atUs) {
         site.judge(Check.CHARGED_LOAD);
-        long kbps = site.table().assignedKbps(streams);
-        if (kbps > site.table().budgetKbps()) {
-            site.report(
-                    Promise.BUDGET,
-                    null,
-                    atUs,
-                    "its groups really bring " + kbps + " kbit/s, over a budget of "
-                            + site.table().budgetKbps());
+        for (ReplayedLink link : site.links()) {
+            long kbps = site.table().assignedKbps(link.number(), streams);
+            if (kbps > link.budgetKbps()) {
+                site.report(
+                        Promise.BUDGET,
+                        null,
+                        atUs,
+                        link.heading() + "its groups really bring " + kbps + " kbit/s, over a budget of "
+                                + link.budgetKbps());
+            }
         }
     }
 
