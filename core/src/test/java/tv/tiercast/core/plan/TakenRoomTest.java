@@ -134,4 +134,22 @@ class TakenRoomTest {
 
         assertThat(site.kbps(7)).isGreaterThan(400);
     }
+
+    /** The same, but a basic viewer is entitled to the phone's group, which so is no waste until that viewer is lowered. */
+    @Test
+    void norIsItAdmittedIntoThatRoomByLoweringItsEqual() {
+        TestSite site = new TestSite(LINEUP, 4300);
+        site.join(1, 1, PREMIUM, 1500);
+        site.join(2, 2, PREMIUM, 2500);
+        site.tune(3, 2, "phone", PREMIUM);
+        site.join(5, 2, BASIC, 2500);
+        site.report(1, LinkState.of(2500, 0));
+        site.leave(2);
+        assertThat(List.of(site.kbps(1), site.kbps(3), site.kbps(5))).containsExactly(1500, 2500, 2500);
+
+        site.join(4, 4, BASIC, 400);
+        site.run(30_000);
+
+        assertThat(site.kbps(1)).isEqualTo(2500);
+    }
 }

@@ -79,6 +79,9 @@ final class Admission {
             obstacle = new Obstacle(refusal(request, seat, Reason.PRIORITY, ofReservedKbps), 0);
         } else if (ofClaimedKbps > 0) {
             obstacle = new Obstacle(refusal(request, seat, Reason.PRIORITY, ofClaimedKbps), takenKbps + reservedKbps);
+        } else if (!parks && needsWantedRegrouping(seat.rank, stayKbps, stayAfterKbps)) {
+            long overKbps = stayAfterKbps[seat.rank - 1] - budgetKbps;
+            obstacle = new Obstacle(refusal(request, seat, Reason.PRIORITY, overKbps), 0);
         } else {
             site.useOpenGroups(site.audience(entered.ladder));
             return null;
@@ -110,6 +113,20 @@ final class Admission {
             site.fit(Math.max(leastKbps, loadKbps - overKbps), SiteSurvey.Fit.AS_THEY_STAND);
         }
         return draft.loadKbps() < loadKbps;
+    }
+
+    /**
+     * Whether a seated request fits only if higher priorities are regrouped, and they could use that room. {@link #regroupsFor}
+     * cannot free it first if a lower viewer is entitled to their group, so it is left for the next review to give them.
+     */
+    private boolean needsWantedRegrouping(int rank, long[] stayKbps, long[] stayAfterKbps) {
+        long budgetKbps = holds.budgetKbps();
+        if (rank == 0 || excess(stayKbps[rank - 1], stayAfterKbps[rank - 1], budgetKbps) == 0) {
+            return false;
+        }
+        long regroupedKbps = stayAfterKbps[rank - 1] - site.survey.keptKbps(Levels.shortfall(rank) - 1);
+        long takenKbps = stayAfterKbps[rank - 1] - stayKbps[rank - 1];
+        return claims.anyPassedOver(0, rank, budgetKbps + regroupedKbps + takenKbps);
     }
 
     /**
