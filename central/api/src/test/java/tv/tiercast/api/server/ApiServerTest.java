@@ -122,7 +122,7 @@ class ApiServerTest {
             400 | POST | /v1/link-readings | {'readings': [{'uplink_kbps': 5}]}          | needs site and uplink_kbps
             400 | POST | /v1/tickets | {'viewer': 0, 'site': 0}                          | a viewer from 1 to
             400 | POST | /v1/tickets | {'viewer': 1, 'site': 0, 'priority': 'royal'}     | one of critical, premium, standard, basic
-            400 | PUT  | /v1/config  | {'config': {}}                                    | needs at least one channel
+            400 | PUT  | /v1/config  | {'config': {}}                                    | needs at least one device
             409 | PUT  | /v1/config  | {'roll_back_to': 1, 'base_version': 77}           | not 77; nothing was changed
             404 | GET  | /v1/config?version=77 | ``                                      | is not kept
             400 | GET  | /v1/sites?limit=many  | ``                                      | 'limit' must be a whole number
