@@ -110,8 +110,10 @@ Read these first. They shaped the product most.
 - [older-releases](older-releases.md): What was deleted that served only older nodes, and how those are refused.
 - [patience-with-a-peer](patience-with-a-peer.md): Six rules turned load into changes of leader, and what replaced them.
 - [a-starved-voter](a-starved-voter.md): Five timers kept an election from ending when it needed a slow controller.
+- [copies-feed-an-overload](copies-feed-an-overload.md): Why a pause of one second slowed requests for five.
 - [a-cold-controller](a-cold-controller.md): A restarted controller leads nothing for 20 s, and why the goals for a failover are still missed.
 - [commit-rounds](commit-rounds.md): A leader's shards commit together as soon as the last commit ends, which halves a store for 1.8 cores.
+- [a-records-way](a-records-way.md): Sites ease off as a queue begins, shards keep to one thread, and memory comes with the audience. Priority and other collectors gained nothing.
 - [a-quick-restart](a-quick-restart.md): Where a start's time goes, the repeat that a new leader dropped, and a queue that passed for a slow path.
 - [a-quicker-restart](a-quicker-restart.md): Calm shards save their snapshots sooner, and where the rest of a restart goes.
 - [storing-while-starved](storing-while-starved.md): A controller that is short of CPU puts storing ahead of all else.
@@ -168,11 +170,13 @@ Read these first. They shaped the product most.
 - [starting-a-node](starting-a-node.md): Compiler options, the class archive, and what is left of the cold start.
 - [real-time-and-spinning](real-time-and-spinning.md): Why real-time threads hung a node, and what ordinary priority costs.
 - [a-storm-on-all-cores](a-storm-on-all-cores.md): Many sites' cuts are planned side by side, sealed by the senders, and repeated unasked.
+- [less-work-in-a-storm](less-work-in-a-storm.md): Cuts in batches, real time and short turns for a busy lane, a punctual lab, and the second after a storm.
 - [serving-first](serving-first.md): Rehearsals slowed a cold start fourfold, and now rest while the machine is busy.
 - [cuts-first](cuts-first.md): A lane plans nothing while a cut waits for the forwarder.
 - [an-agents-lane-under-load](an-agents-lane-under-load.md): Where an agent's CPU goes at full size, and three goals that were missed.
 - [a-crowd-renews](a-crowd-renews.md): Renewals share a record, and what else shortened a mass wake.
 - [riders-share-a-record](riders-share-a-record.md): Requests that open groups can serve share a record, and why a test of overload passes by chance.
+- [riders-without-a-survey](riders-without-a-survey.md): What a record of riders no longer looks at, and where a lane's goals stand.
 - [a-large-sites-takeover](a-large-sites-takeover.md): Why admissions stalled after a takeover at 50,000 viewers, and what a lane's time goes on.
 - [past-a-lanes-limit](past-a-lanes-limit.md): Who gets an overloaded lane's time, and where it still collapses.
 - [where-a-takeovers-time-goes](where-a-takeovers-time-goes.md): What each change to a takeover gains by itself.
@@ -255,6 +259,7 @@ Read these first. They shaped the product most.
 - [the-agents-tests-on-the-chain](the-agents-tests-on-the-chain.md): The agent's tests ran on both ways of planning until one was deleted.
 - [judging-the-checks](judging-the-checks.md): A second reader's verdict on each check that could not fail, or had been changed.
 - [tests-on-the-new-record-path](tests-on-the-new-record-path.md): Fault tests that had been loosened were put back or replaced, and forwarders of 0.5.0 are refused.
+- [tests-that-failed-by-chance](tests-that-failed-by-chance.md): Which tests on real processes failed now and then, why, and which fail only for lack of cores.
 - [the-labs-cost](the-labs-cost.md): What the lab's viewers cost, and when a run is no measurement.
 - [the-labs-table](the-labs-table.md): How a run measures its own limit, phases and machines.
 - [a-link-for-each-site](a-link-for-each-site.md): How the lab gives the controllers a real fleet's 6,000 links without a thread for each.

@@ -161,11 +161,12 @@ final class Succession {
                 .setCanStand(canStand() && isMajorityUp(voter -> true) && !awaits(backed))
                 .setReluctant(shard.loader.isLoading()
                         || shard.isCold()
+                        || shard.lacksClients()
                         || shard.hasJustStalled()
                         || lastLeader == Replica.NOBODY
                         || shard.slowness.isSlow(shard.self()))
                 .setLoading(shard.loader.isLoading())
-                .setFresh(shard.isFresh())
+                .setFresh(shard.lacksClients())
                 .build();
         Report report = new Report(shard.raft.term(), vacancy, shard.nowMs());
         if (!report.equals(sent)) {
@@ -173,6 +174,8 @@ final class Succession {
             TreeSet<Integer> others = new TreeSet<>(shard.placement().replicas());
             others.addAll(shard.otherMembers());
             others.remove(shard.self());
+            // The lost leader would read it on its return, and stand with the longest log against its successor.
+            others.removeIf(id -> id == lastLeader && !shard.host.isUp(id));
             others.forEach(id -> shard.send(id, PeerMessage.newBuilder().setVacancy(vacancy)));
         }
     }

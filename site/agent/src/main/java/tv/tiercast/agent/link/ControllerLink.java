@@ -164,7 +164,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         if (!onLink) {
             path.send(bytes);
         }
-        if (link != null && (inDoubt || onLink)) {
+        if (link != null && (onLink || (inDoubt && !(frame.hasQuestion() && owesAnswer(nowMs))))) {
             link.send(bytes, frame.hasQuestion() ? Precedence.AHEAD : Precedence.IN_TURN);
             if (frame.hasQuestion()) {
                 progress.onAsked(nowMs);
@@ -220,12 +220,9 @@ public final class ControllerLink extends BatchedLink<FromSite> {
                         <= Math.min(SiteProtocol.CUT_OFF_MS, STALL_MS + 2 * Math.max(0, heardMs() - sentMs));
     }
 
-    /** Whether the controller is behind with this link, and has yet to read what it carried at this time. */
+    /** Whether the controller has yet to show that it has read what this link carried at this time. */
     public boolean stillHolds(long sentMs) {
-        return isLinked()
-                && sentMs >= openedMs
-                && !progress.hasRead(sentMs)
-                && progress.lagMs(clock.nowMs()) > STALL_MS;
+        return isLinked() && sentMs >= openedMs && !progress.hasRead(sentMs);
     }
 
     /** The frame that is being read was sent no earlier than this. */
@@ -242,11 +239,16 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         long patienceMs = SiteProtocol.ASK_MS + echoes.roundTrips().newestMs();
         if (nowMs - Math.max(progress.unansweredSinceMs(), clock.runningSinceMs(nowMs)) > UNANSWERED_MS) {
             link.abort();
-        } else if (progress.isQuestionDue(owesCatalog, patienceMs, nowMs)) {
+        } else if (progress.isQuestionDue(owesCatalog, patienceMs, nowMs) && !owesAnswer(nowMs)) {
             ask(true, nowMs);
         } else if (nowMs - echoes.unansweredSinceMs() > patienceMs) {
             askUnlessWithin(SiteProtocol.ASK_MS, nowMs); // so that its return is noticed
         }
+    }
+
+    /** A link loses nothing, so behind a question that is overdue there, another only adds to what the controller must catch up on. */
+    private boolean owesAnswer(long nowMs) {
+        return nowMs - progress.unansweredSinceMs() > echoes.roundTrips().newestMs() + STALL_MS;
     }
 
     void askUnlessWithin(long gapMs, long nowMs) {
