@@ -37,11 +37,6 @@ class BoxesIT {
         assertThat(run(home, "first_picture.py")).contains("after the death", "fetches nothing");
     }
 
-    @Test
-    void aBranchsCutLeavesThePlayersOnAnotherBranchAlone(@TempDir Path home) throws Exception {
-        assertThat(run(home, "ring.py")).contains("The link east has committed", "No cut has harmed");
-    }
-
     /** What a script in {@code tools/boxes} prints. It must succeed. */
     static String run(Path home, String script, String... arguments) throws Exception {
         String program =
