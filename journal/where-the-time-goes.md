@@ -358,3 +358,52 @@ In the burst the mean controller computed for 3.3 cores, was in the kernel for 2
 2. **The two seconds after the cut had medians of 1.7 and 0.8 s.** The bare probe then took 90 / 424 ms too, so the controllers' tunnels were full. Each took in 30 MB, mostly by TCP.
 3. **After a pause the tunnels were full for two seconds more,** and the bare probe's median was 330 ms. The links' threads took a whole core.
 4. **One controller led all twelve shards at three of the four pauses,** since one that has restarted is given none for 20 s.
+
+## After the mends of faults and cuts
+
+9. Does `national-event` survive the loss of a whole data centre, on six controllers in three zones?
+10. What do the mends of pauses, of repeated cuts and of the storm's work change at two million?
+
+Each ran once, on `2cc90a39a`.
+
+### Five million on six controllers: a collapse that does not end
+
+There were 149 site machines, and 6,000 links to each controller. The audience joined in about 80 s, and the kick-off's burst passed. **When two controllers vanished amid the second burst, the other four stored nothing more, and still did not 125 s later.** That was 70 s after the last request. The sites refused 1.75 million requests, and kept their pictures. We fetched no verdict.
+
+| At a surviving controller | Before the loss | After it | With no request left |
+|---|---|---|---|
+| Packets a second, in | 22,000 to 33,000 | 37,000 to 60,000 | Not read |
+| Writes to its disk a second | 2,200 to 2,500 | 900 to 1,600 | 3 |
+| Cores of the links' threads; of handshakes | 0.35; 0 | 1.0; 0.2 | 1.0; 0.15 to 0.35 |
+| Cores of the shards | 0.7 | 0.25 | 0.2 to 0.35 |
+| Idle cores | 2.4 to 2.9 | 2.1 to 2.7 | 1.9 to 3.1 |
+
+An unserved fleet sent more than a working one. The controllers' own messages waited in the same tunnel, so they went unheard for seconds, and gave their shards up. After 3 s without service every agent also dialled all six controllers, which doubled the links.
+
+### Two million, with two lanes in each agent
+
+| p50 / p99, ms | The limit | The wait | Of that: the lab's delay | To delivery | To the answer |
+|---|---|---|---|---|---|
+| `short-evening`: all requests | 13 / 44 | **45 / 334** | 0.2 / 15 | 43 / 311 | 0.2 / 8 |
+| In calm | 13 / 31 | 24 / 108 | 0.1 / 7 | 24 / 104 | 0.1 / 4 |
+| In the burst | 15 / 47 | 72 / 274 | 0.2 / 15 | 70 / 266 | 0.3 / 7 |
+| On unstarved machines | 13 / 34 | 42 / 350 | 0.1 / 11 | 40 / 319 | 0.2 / 6 |
+| Every link halved | 1.0 / 21 | 68 / 688 | | | |
+| `restarts`: all requests | 18 / 109 | **358 / 6,816** | 0.2 / 3,178 | 311 / 6,717 | 0.2 / 57 |
+| A link's cut | 1.0 / 29 | 9.5 / 169 | | | |
+| An operator's cut | 18 / 109 | 1,196 / 3,015 | | | |
+
+`short-evening` had the quietest hosts of any run so far, so part of its gain is theirs. Nobody was refused for overload, and no leader changed. `restarts` followed on the same machines, whose controllers then lost 10 to 38% to their hosts, and it refused 7,531 requests as cut off.
+They had 2 and 4 `priority` findings. All six were raises that came 8 to 11 s late while the first audience joined. Five were on one machine, which was 95% busy in the first run.
+
+| When the site machines had finished | Half | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| The first audience, s | 29 | 39 | 58 | It was 95% busy. |
+| Every link halved, ms | 69 | 202 | 421 | It was 95% busy. |
+| The burst of 10 s, s | 10.09 | 10.14 | 10.20 | It lost 20% to its host. |
+| Six operator's storms, ms | 109 to 2,879 | 218 to 3,000 | 371 to 3,000 | They waited for the controllers. |
+
+In the burst the mean controller computed for 3.3 cores, was in the kernel for 2.3, idled for 1.7 and lost 0.5. The mean site machine computed for 1.4, was in the kernel for 0.9, idled for 1.4 and lost 0.3.
+
+1. **The evening's p99 is now eight times the limit,** from 19 to 70 times. The four seconds after the cut set it: the first had a median of 0.6 s, while the bare probe took 30 / 342 ms.
+2. **`restarts` is worse than in the run before, and the tunnels were not full.** Medians of 1 to 5 s lasted until about 12 s after a restarted controller listened. One run on noisier hosts cannot say which change did that.
