@@ -394,7 +394,7 @@ An unserved fleet sent more than a working one. The controllers' own messages wa
 | An operator's cut | 18 / 109 | 1,196 / 3,015 | | | |
 
 `short-evening` had the quietest hosts of any run so far, so part of its gain is theirs. Nobody was refused for overload, and no leader changed. `restarts` followed on the same machines, whose controllers then lost 10 to 38% to their hosts, and it refused 7,531 requests as cut off.
-They had 2 and 4 `priority` findings. All six were raises that came 8 to 11 s late while the first audience joined. Five were on one machine, which was 95% busy in the first run.
+They had 2 and 4 `priority` findings. All six were raises that came 8 to 11 s late while the first audience joined. Five were on one machine, which the first run found 95% busy.
 
 | When the site machines had finished | Half | 90% | The last | Why the last was last |
 |---|---|---|---|---|
