@@ -189,10 +189,15 @@ Whether a better tier *fits* needs one plan for all links, which `GivingWay` mak
 | 101-400 | 17 | Claims named tiers above the goal, and too little for a viewer that would move alone. A ride counted as an entitlement. `joins_may_park` was ignored. The greedy fit missed room under `max_groups`, so `GiveWay` now tries the promise's own way last. |
 | 2001-2450 | 8 | Without last resorts, a weak link parked somebody where devices have different lowest tiers. |
 | 3001-3400 | 2 | Another viewer's ride hid what a request took of a refused one's room. A join parked past such a refusal. |
-| 4001-4400 | 1 | |
+| 4001-4400, 5001-5450 and about 340 from 6001 | 7 | A ride was free because the asker had that tier on the link, and the asker then moved on. That mended three of these, and seed 276. |
 
-No seed broke `budget`, `handoff` or `durable`. One finding was the checker's own mistake: it summed floors over a way, where each link must be judged by itself.
-Seeds 276, 2182, 2327, 2337 and 4183 were not mended. In four a lower priority gains room that a higher one waits for, mostly while a channel is regrouped. In 2337 a request is refused for claims that the checker finds too large, which is untraced.
+That is about 2,450 seeds, where the goal was 5,000. One finding was the checker's own mistake: it summed floors over a way, where each link must be judged by itself. None broke `handoff` or `durable`. These were not mended, and their histories change with the code:
+
+- In 2182, 2327, 5409 and 6177, a lower priority gains room that a higher one waits for. In 2337 a request is refused for claims that the checker finds too large.
+- 5255 breaks `budget`. After a recovery from an old disk, a shard took 14 waiting declarations just before the new generation began. By reading, its revision overtook the site's, and the old owner took it. A cut that had been withdrawn then bound for good.
+- 6333 breaks `budget` too. A link's reading of 0 stood for 7 s too long, since nothing was stored for 9 s after faults of all three controllers had ended. That is untraced.
+
+Neither of those two seems to need a tree, but neither has been shown without one.
 The mends came from the checker's author, so the later seeds are a less independent test than the first.
 
 On 36 seeds of nine mixes without trees, the histories were byte for byte those of the code before, and so were the checker's counts.
