@@ -190,8 +190,9 @@ Whether a better tier *fits* needs one plan for all links, which `GivingWay` mak
 | 2001-2450 | 8 | Without last resorts, a weak link parked somebody where devices have different lowest tiers. |
 | 3001-3400 | 2 | Another viewer's ride hid what a request took of a refused one's room. A join parked past such a refusal. |
 | 4001-4400, 5001-5450 and about 340 from 6001 | 7 | A ride was free because the asker had that tier on the link, and the asker then moved on. That mended three of these, and seed 276. |
+| 7001-7200 | 3 | Nothing. All three are of `priority`, and 7083 passes without the last mend. |
 
-That is about 2,450 seeds, where the goal was 5,000. One finding was the checker's own mistake: it summed floors over a way, where each link must be judged by itself. None broke `handoff` or `durable`. These were not mended, and their histories change with the code:
+That is about 2,650 seeds, where the goal was 5,000. One finding was the checker's own mistake: it summed floors over a way, where each link must be judged by itself. None broke `handoff` or `durable`. These were not mended, and their histories change with the code:
 
 - In 2182, 2327, 5409 and 6177, a lower priority gains room that a higher one waits for. In 2337 a request is refused for claims that the checker finds too large.
 - 5255 breaks `budget`. After a recovery from an old disk, a shard took 14 waiting declarations just before the new generation began. By reading, its revision overtook the site's, and the old owner took it. A cut that had been withdrawn then bound for good.
