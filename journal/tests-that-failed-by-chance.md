@@ -15,6 +15,7 @@ Eight cores allow about one such pass in 45 minutes, so a fault that shows in on
 | `VideoIT`: a restart cost 3.6 s of picture | Once, on a machine with three times too much work | [Frames were dated by the clock, though the head-end was seconds behind](bugs/late-head-end-damages-pictures.md) | Pausing the head-end for 40 ms in every 70 |
 | The independent check: viewers were told of a delivery before it was saved | Once, on three cores | The run stopped its monitors and then its viewers. Sites still raise viewers then, so one heard of a delivery that no monitor had seen. The viewers now stop first, and the monitors read up to that moment. | Ten seconds between the two stops. One second caught no delivery. |
 | The independent check: a delivered move was not stored | Once, with two runs on the same cores | The API listed only the net effect of a site's unconfirmed records. A raise had been delivered just before the site was cut off, and was missing, though the records after it were there. A later stored record must have taken it back. Such a move is now listed. | `SiteQueriesTest`, not on real processes |
+| The independent check: a basic request took a standard viewer's room | Once in CI, with cores to spare | [A bug of the planner](bugs/request-takes-regrouped-room.md) | `TakenRoomTest`, not on real processes |
 
 The third looked like a lost disk's fault, since the run had one. The record showed that the delivery was missing altogether, and that its time was the run's last tenth of a second.
 
@@ -26,10 +27,11 @@ These limits count real time, and were missed with one and a half or two jobs to
 |---|---|---|
 | `RunIT`, every kind of fault | Three restarted controllers took 15 s to listen and 5 s more to serve. An ended cut so stood for over 5 s after the fault's end. | Not seen |
 | `outside-check/upgrade-from-0.6.0` | A restarted agent first answered some requests 3.7 s after it was ready, against 2. Its lane was not waiting for a core, so nothing was excused. What it did wait for is not traced. | 0.8 s at worst, in one run |
-| `hosts/fleet` | It reached the runner's limit of 720 s, twice, in its last steps. | About 400 s |
+| `hosts/fleet` | It reached the runner's limit of 720 s, twice, in its last steps. | 400 to 460 s |
 | `OutsideCheckIT` | It is spoiled, which CI counts as a failure, once a site lacks a core for half the run. | 22% and 40% on eight cores. CI gives it 14. |
 
 `EnrolmentIT`'s refusals as cut off did not come back, and remain untraced. The short independent check had at least twice the cases that it needs, except where their number is fixed by its plan.
+`WebPlayersTest.aResponseTellsItsViewer` failed once on a shared core, and is not traced. Its first viewer's reports may have earned a raise that no later call fetched.
 The script of starved controllers, which must show its bug, had 13 and 31 findings.
 
 **`nice` does not protect a CI run** from work in other sessions of the same machine, since Linux shares cores out by session first.
