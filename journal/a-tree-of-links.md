@@ -141,7 +141,7 @@ For the same reason a newcomer whose line or link cannot carry the stream lowers
 
 ## Measurements
 
-**Time.** `TreeBenchmark`: 16 branches, 10,000 viewers, the built-in catalog and one audience. These are one thread's CPU times in a warm JVM with its default collector, 100 rounds each, on a busy shared host. They leave out the wire, the forwarder's disk and telling viewers.
+**Time**, of the first planner. `TreeBenchmark`: 16 branches, 10,000 viewers, the built-in catalog and one audience. These are one thread's CPU times in a warm JVM with its default collector, 100 rounds each, on a busy shared host. They leave out the wire, the forwarder's disk and telling viewers.
 
 | Cut | Plan, p50 and p99, ms | Apply to one ledger, p50, ms | Moves | Record, KB |
 |---|---|---|---|---|
@@ -155,7 +155,7 @@ The owner and the forwarder each apply the record, so **a deep cut of the ring m
 
 A channel change took 0.3 to 0.5 ms at p50 and up to 2.3 ms at p99, where a flat site of 5,000 is documented at 32 µs. A review took 2 to 4 ms, and up to 15.
 
-**Against CP-SAT.** `TreeOptimalityTest`, 40 seeds each: three branches, 100 viewers and 30 channels, 30 s after cuts to between 30 and 90% of the load.
+**Against CP-SAT**, likewise. `TreeOptimalityTest`, 40 seeds each: three branches, 100 viewers and 30 channels, 30 s after cuts to between 30 and 90% of the load.
 
 | Cut | Points of viewers at goal behind the optimum: mean, best, worst | Further mean shortfall: mean, worst |
 |---|---|---|

@@ -48,10 +48,9 @@ class LinkCallsTest {
                     List.of("operator  40000", "operator east 3000", "monitoring east 4000", "monitoring west 7000");
             assertThat(listed(cluster)).hasSameElementsAs(all);
 
-            cluster.call(
-                    "PUT",
-                    "/v1/config",
-                    "{'config': " + cluster.get("/v1/config").body().replace("east", "orient") + "}");
+            String renamed = "{'config': " + cluster.get("/v1/config").body().replace("east", "orient") + "}";
+assertThat(cluster.call("POST", "/v1/config/preview", renamed).body()).contains("no longer binds, since no link is named east").doesNotContain("named west");
+cluster.call("PUT", "/v1/config", renamed);
             ThreeControllers.await(() -> cluster.get("/v1/sites/0")
                     .json()
                     .at("/links/0/name")
