@@ -98,7 +98,7 @@ Listing only the links with declarations would not do, since the owner may not h
 
 All formats only gain fields (numbers 150 and 151), and a site without links writes none of them. An older forwarder would keep a tree and not check it, and an older agent would ignore it, so a site with links needs the next site protocol.
 
-A site without links has no `LinkLoads` and never enters `core.plan.tree`. It pays a null check for each change, and a few small objects for each step. That has not been timed.
+A site without links has no `LinkLoads` and never enters `core.plan.tree`. It pays a null check for each change, and a few small objects for each step.
 
 ## Declarations and readings by link
 
@@ -155,6 +155,21 @@ The owner and the forwarder each apply the record, so **a deep cut of the ring m
 
 A channel change took 0.3 to 0.5 ms at p50 and up to 2.3 ms at p99, where a flat site of 5,000 is documented at 32 µs. A review took 2 to 4 ms, and up to 15.
 
+**Time, with copies and the checker's mends.** The same ring on three fresh audiences, 100 warm rounds each, in memory, with 4.5% of the host's time stolen. Each cell has the range over the three.
+
+| Cut | Plan, p50, ms | Plan, p99, ms | Apply to one ledger, p50, ms |
+|---|---|---|---|
+| A branch to 30% | 4.8-5.4 | 7.9-9.3 | 0.4-0.5 |
+| The ring to 70% | 5.6-6.3 | 9.2-13.7 | 0.8-0.9 |
+| The ring to 30% | 12.4-13.3 | 17.3-26.6 | 2.2-2.3 |
+| The ring to 3% | 12.2-13.6 | 21.5-26.0 | 4.1-4.6 |
+
+So a branch's cut and a mild one of the ring fit 15 ms before the wire and the disk, and **a cut of the ring to 30% or less does not.** The two tables were not timed in turn, so they do not show what the mends cost.
+A profile gives a third to `TreeRaising.restore`, mostly for listing steps that the uplink has no room for, and a fifth to shedding. Nothing has been tried against either.
+
+**A site without links**, by `SiteSizeBenchmark` at 667 viewers, old and new in turn on three seeds. The decisions were the same. A channel change's mean was 9.4, 8.6 and 8.7 µs before and 7.1, 9.0 and 9.7 after with ample room, and 29.8, 26.9 and 27.5 against 27.9, 29.0 and 28.8 at half of the need.
+Two seeds of three were slower, by less than the runs differ among themselves. The chain and the controllers were not timed by themselves.
+
 **Against CP-SAT**, likewise. `TreeOptimalityTest`, 40 seeds each: three branches, 100 viewers and 30 channels, 30 s after cuts to between 30 and 90% of the load.
 
 | Cut | Points of viewers at goal behind the optimum: mean, best, worst | Further mean shortfall: mean, worst |
@@ -205,6 +220,7 @@ An uplink of 3.1 Mbit/s had all five homes on two channels of 1.5 Mbit/s, which 
 ## What is left
 
 - Rated ports, above.
+- The tests of trees on real processes have not passed five times, so they wait in [`unlanded/tree-tests.patch`](unlanded/tree-tests.patch). `TreeIT` has passed once. `ManyHomesIT` has not run, and its script has changed since its one run.
 - A deep cut of a large ring misses 15 ms. The record has a row for each viewer, which both the owner and the forwarder check and apply. Rules for cohorts would need a column for the link and the copy.
 - The tree's planner has no damping for surfers or restless sites, and no consolidation while there is room. Its reversals have not been counted. Reserves ignore the branches.
 - A planned cut of a link gives no handoffs, so its moves cost what a sudden cut's do.

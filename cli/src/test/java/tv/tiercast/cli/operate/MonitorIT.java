@@ -4,6 +4,9 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,7 @@ class MonitorIT {
     private static final String V3 = "user: poller\nauth_password: first-secret\nprivacy_password: second-secret\n";
 
     private static final String CISCO = V3.replace("poller", "cisco") + "auth: sha1\nprivacy: aes256_cisco\n";
+    private static final int ABSENT = 0;
     private static final int A_FORWARDERS_TABLE = 21_569_536;
     private static final String SHAPED_IFB = "ip link add ifb0 up type ifb;"
             + " tc qdisc add dev ifb0 root tbf rate 100mbit burst 64k latency 20ms; tc qdisc add dev up0 ingress;"
@@ -40,13 +44,11 @@ class MonitorIT {
 
     private static LocalCluster cluster;
     private static Distribution tiercast;
-    private static SnmpSwitches switches;
 
     @BeforeAll
     static void start() throws Exception {
         cluster = new LocalCluster(home);
         tiercast = cluster.tiercast;
-        switches = new SnmpSwitches(tiercast, home);
         cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
     }
 
@@ -57,9 +59,9 @@ class MonitorIT {
 
     @Test
     void aSwitchsReadingsRefitTheSiteAndOutlastItsSilence() throws Exception {
-        int port = SnmpSwitches.freePort();
-        Command snmpd = switches.start(port, 9001, 3, 1);
-        Command monitor = monitor("--site=0", "--snmp", switches.device(port, "[lag1, lag2]", V3));
+        int port = freePort();
+        Command snmpd = snmpd(port, 9001, 3, 1);
+        Command monitor = monitor("--site=0", "--snmp", device(port, "[lag1, lag2]", V3));
         monitor.says("2 of 2 up, at 6 Mbit/s; TV may use 5,640 kbit/s");
         monitor.says("monitor ready");
         Command watch = tiercast.start("watch", "--site=0");
@@ -67,12 +69,12 @@ class MonitorIT {
 
         end(snmpd);
         monitor.says("does not answer.*last reading stands; TV may use 5,640");
-        snmpd = switches.start(port, 9001, 0, 1);
+        snmpd = snmpd(port, 9001, 0, 1);
         monitor.says("no speed for 'lag1'.*TV may use 5,640");
         assertThat(watch.all()).doesNotContain("down to", "parked");
 
         end(snmpd);
-        switches.start(port, 9101, 3, 2);
+        snmpd(port, 9101, 3, 2);
         monitor.says("1 of 2 up, at 3 Mbit/s");
         watch.says("down to 2400");
 
@@ -83,12 +85,11 @@ class MonitorIT {
 
     @Test
     void aDeadMonitorsReadingStandsAndRaisesACriticalAlarmWhileItParksAnyone() throws Exception {
-        int port = SnmpSwitches.freePort();
-        switches.start(port, 9001, 5, 1);
+        int port = freePort();
+        snmpd(port, 9001, 5, 1);
         Command watch = tiercast.start("watch", "--site=3");
         watch.says("films at 4000");
-        Command monitor =
-                monitor("--site=3", "--tv-share=0.01", "--snmp", switches.device(port, "lag1", "community: words"));
+        Command monitor = monitor("--site=3", "--tv-share=0.01", "--snmp", device(port, "lag1", "community: words"));
         watch.says("parked");
         monitor.process().destroyForcibly().onExit().join();
 
@@ -101,13 +102,13 @@ class MonitorIT {
 
     @Test
     void aMemberWhoseRowVanishesCountsForNothingAndOneThatIsRenumberedIsFound() throws Exception {
-        int port = SnmpSwitches.freePort();
-        Command snmpd = switches.start(port, 9001, 1000, 1);
-        Command monitor = monitor("--site=3", "--snmp", switches.device(port, "[lag1, lag2]", CISCO));
+        int port = freePort();
+        Command snmpd = snmpd(port, 9001, 1000, 1);
+        Command monitor = monitor("--site=3", "--snmp", device(port, "[lag1, lag2]", CISCO));
         monitor.says("2 of 2 up, at 2,000 Mbit/s");
 
         end(snmpd);
-        switches.start(port, 9101, 100, SnmpSwitches.ABSENT);
+        snmpd(port, 9101, 100, ABSENT);
 
         monitor.says("1 of 2 up, at 100 Mbit/s; 'lag2' is gone");
         end(monitor);
@@ -115,21 +116,20 @@ class MonitorIT {
 
     @Test
     void wrongSettingsAreNamedAtTheStart() throws Exception {
-        int port = SnmpSwitches.freePort();
-        switches.start(port, 9001, 1000, 1);
+        int port = freePort();
+        snmpd(port, 9001, 1000, 1);
 
-        monitor("--site=1", "--snmp", switches.device(port, "lag1", "community: words"))
-                .says("1 of 1 up, at 1,000 Mbit/s");
-        assertThat(monitor("--site=1", "--snmp", switches.device(port, "lag3", "community: words"))
+        monitor("--site=1", "--snmp", device(port, "lag1", "community: words")).says("1 of 1 up, at 1,000 Mbit/s");
+        assertThat(monitor("--site=1", "--snmp", device(port, "lag3", "community: words"))
                         .ends(1)
                         .all())
                 .contains("no interface whose ifName is 'lag3'");
-        assertThat(monitor("--site=1", "--snmp", switches.device(port, "lag1", V3.replace("first", "wrong")))
+        assertThat(monitor("--site=1", "--snmp", device(port, "lag1", V3.replace("first", "wrong")))
                         .ends(1)
                         .all())
                 .contains("refuses the credentials")
                 .doesNotContain("secret");
-        assertThat(monitor("--site=1", "--snmp", switches.device(port, "lag1", ""))
+        assertThat(monitor("--site=1", "--snmp", device(port, "lag1", ""))
                         .ends(2)
                         .all())
                 .contains("either a community");
@@ -236,10 +236,10 @@ class MonitorIT {
 
     @Test
     void theSitesOwnShareCountsIfItIsLower() throws Exception {
-        int port = SnmpSwitches.freePort();
-        switches.start(port, 9001, 5, 1);
+        int port = freePort();
+        snmpd(port, 9001, 5, 1);
 
-        Command monitor = monitor("--site=2", "--snmp", switches.device(port, "lag1", "community: words"));
+        Command monitor = monitor("--site=2", "--snmp", device(port, "lag1", "community: words"));
 
         monitor.says("tv_share is lower; TV may use 2,500 kbit/s");
         end(monitor);
@@ -267,6 +267,46 @@ class MonitorIT {
         return tiercast.start(ObjectArrays.concat(start, flags, Object.class));
     }
 
+    private static Path device(int port, String interfaces, String credentials) throws Exception {
+        return Files.writeString(
+                Files.createTempFile(home, "snmp", ".yaml"),
+                "address: 127.0.0.1:" + port + "\ninterfaces: " + interfaces + "\n" + credentials);
+    }
+
+    /** A switch with two members of an aggregate, of which the second has this {@code ifOperStatus}. */
+    private static Command snmpd(int port, int firstIndex, int mbps, int secondStatus) throws Exception {
+        StringBuilder settings = new StringBuilder("""
+                rocommunity words 127.0.0.1
+                createUser poller SHA-256 first-secret AES second-secret
+                rouser poller priv
+                createUser cisco SHA first-secret AES-256-C second-secret
+                rouser cisco priv
+                """);
+        for (int i = 0; i < (secondStatus == ABSENT ? 1 : 2); i++) {
+            String row = "." + (firstIndex + i);
+            settings.append("override .1.3.6.1.2.1.31.1.1.1.1" + row + " octet_str lag" + (i + 1) + "\n")
+                    .append("override .1.3.6.1.2.1.31.1.1.1.15" + row + " uinteger " + mbps + "\n")
+                    .append("override .1.3.6.1.2.1.2.2.1.8" + row + " integer " + (i == 0 ? 1 : secondStatus) + "\n");
+        }
+        Path folder = Files.createTempDirectory(home, "snmpd");
+        Path file = Files.writeString(folder.resolve("settings"), settings);
+        Command snmpd = tiercast.startProgram(List.of(
+                "/usr/sbin/snmpd",
+                "-f",
+                "-Lo",
+                "-C",
+                "-c",
+                file.toString(),
+                "-m",
+                "",
+                "-I",
+                "-smux",
+                "--persistentDir=" + folder,
+                "udp:127.0.0.1:" + port));
+        snmpd.says("NET-SNMP version");
+        return snmpd;
+    }
+
     /** By name, whether each is critical. */
     private static Map<String, Boolean> alarmsAt(int site, Status status) {
         return status.getAlarmsList().stream()
@@ -278,5 +318,11 @@ class MonitorIT {
     private static void end(Command command) {
         command.process().destroy();
         command.process().onExit().join();
+    }
+
+    private static int freePort() throws Exception {
+        try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
     }
 }

@@ -1,8 +1,5 @@
 package tv.tiercast.api.service;
 
-import java.util.stream.Collectors;
-import tv.tiercast.api.wire.Units;
-import tv.tiercast.api.model.BudgetListRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -10,7 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import tv.tiercast.api.model.BudgetListRequest;
 import tv.tiercast.api.model.ConfigChange;
 import tv.tiercast.api.model.ConfigHistory;
 import tv.tiercast.api.model.ConfigPreview;
@@ -19,6 +18,7 @@ import tv.tiercast.api.model.ConfigVersion;
 import tv.tiercast.api.model.Impact;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.api.model.SiteSummary;
+import tv.tiercast.api.wire.Units;
 import tv.tiercast.config.network.AddressPlan;
 import tv.tiercast.config.network.NetworkCheck;
 import tv.tiercast.config.network.NetworkDiff;
@@ -220,26 +220,33 @@ public final class ConfigCalls {
             changes.add("sites " + released + " carry out what they have put off, even if it parks viewers");
         }
         changes.addAll(NetworkDiff.between(settings.getConfig(), next));
-changes.addAll(liftedBudgets(settings.getConfig(), next));
-return changes;
-}
+        changes.addAll(liftedBudgets(settings.getConfig(), next));
+        return changes;
+    }
 
-/** A budget goes by its link's name, so a link that is renamed is no longer cut. */
-private List<String> liftedBudgets(NetworkConfig present, NetworkConfig next) {
-SiteIndex after = new SiteIndex(next);
-List<String> lifted = new ArrayList<>();
-for (SiteConfig site : present.getSitesList()) {
-SiteConfig kept = after.find(site.getId());
-Set<String> gone = site.getLinksList().stream().map(LinkConfig::getName).filter(name -> kept != null && new NamedLink(name).absenceAt(kept) != null).collect(Collectors.toSet());
-if (!gone.isEmpty()) {
-BudgetListRequest ofSite = BudgetListRequest.newBuilder().setSites("" + site.getId()).build();
-BudgetListing.of(backend, ofSite).getBudgetsList().stream()
-.filter(budget -> gone.contains(budget.getLink()))
-.forEach(budget -> lifted.add("site " + site.getId() + ": the " + Units.mbps(budget.getLeastKbps()) + " Mbit/s from '" + budget.getSource() + "' no longer binds, since no link is named " + budget.getLink()));
-}
-}
-return lifted;
-}
+    /** A budget goes by its link's name, so a link that is renamed is no longer cut. */
+    private List<String> liftedBudgets(NetworkConfig present, NetworkConfig next) {
+        SiteIndex after = new SiteIndex(next);
+        List<String> lifted = new ArrayList<>();
+        for (SiteConfig site : present.getSitesList()) {
+            SiteConfig kept = after.find(site.getId());
+            Set<String> gone = site.getLinksList().stream()
+                    .map(LinkConfig::getName)
+                    .filter(name -> kept != null && new NamedLink(name).absenceAt(kept) != null)
+                    .collect(Collectors.toSet());
+            if (!gone.isEmpty()) {
+                BudgetListRequest ofSite = BudgetListRequest.newBuilder()
+                        .setSites("" + site.getId())
+                        .build();
+                BudgetListing.of(backend, ofSite).getBudgetsList().stream()
+                        .filter(budget -> gone.contains(budget.getLink()))
+                        .forEach(budget -> lifted.add("site " + site.getId() + ": the "
+                                + Units.mbps(budget.getLeastKbps()) + " Mbit/s from '" + budget.getSource()
+                                + "' no longer binds, since no link is named " + budget.getLink()));
+            }
+        }
+        return lifted;
+    }
 
     private NetworkConfig target(ConfigChange change, Settings settings) {
         if (change.getBaseVersion() != 0) {

@@ -49,8 +49,10 @@ class LinkCallsTest {
             assertThat(listed(cluster)).hasSameElementsAs(all);
 
             String renamed = "{'config': " + cluster.get("/v1/config").body().replace("east", "orient") + "}";
-assertThat(cluster.call("POST", "/v1/config/preview", renamed).body()).contains("no longer binds, since no link is named east").doesNotContain("named west");
-cluster.call("PUT", "/v1/config", renamed);
+            assertThat(cluster.call("POST", "/v1/config/preview", renamed).body())
+                    .contains("no longer binds, since no link is named east")
+                    .doesNotContain("named west");
+            cluster.call("PUT", "/v1/config", renamed);
             ThreeControllers.await(() -> cluster.get("/v1/sites/0")
                     .json()
                     .at("/links/0/name")
