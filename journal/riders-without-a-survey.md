@@ -49,7 +49,7 @@ There each request is a record, with a datagram to the controllers and three TLS
 A site with lines is still surveyed in one turn. Slices would have the planner go by limits and states of different ages, so they were not tried.
 
 **A later build was worse in the tail.** On `863a072a`, with seeds 8201 to 8203, homes took 370, 1,979 and 46 ms at p99, the burst at 50,000 took 272 to 423, and its wake 1,957 to 4,724.
-That build also has `OwedRides`, which stops a whole site's planning while one viewer is in doubt. We suspect that, and have not traced it.
+That build also has `OwedRides`, which stops a whole site's planning while one viewer is in doubt. That was [the cause at the homes](ten-evenings.md#the-tail-of-the-homes).
 
 ## The start
 
