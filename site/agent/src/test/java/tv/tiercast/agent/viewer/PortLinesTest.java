@@ -31,7 +31,7 @@ class PortLinesTest {
         Division shared = divide(300, () -> backwards);
 
         assertThat(jobCounts).containsExactly(3);
-        assertThat(shared.limits).extracting(LineLimit::getPort).contains("home0", "home150", "home299");
+        assertThat(shared.limits).flatExtracting(LineLimit::getViewerList).contains(1L, 451L, 900L);
         assertThat(shared).isEqualTo(divide(300, () -> Crew.NONE));
     }
 
