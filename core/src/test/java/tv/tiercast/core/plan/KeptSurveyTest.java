@@ -18,6 +18,8 @@ class KeptSurveyTest {
     @Test
     void ridersAreSettledWithoutALookAtTheirChannel() {
         TestSite site = fullSite();
+        ride(site, 9);
+        site.commit(Work.NONE); // the first change after a quiet spell is reviewed at once
         Object before = entryOf(site, 1);
 
         for (long viewer = 10; viewer < 15; viewer++) {
