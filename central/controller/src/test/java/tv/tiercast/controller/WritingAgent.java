@@ -62,6 +62,9 @@ final class WritingAgent implements LinkHandler {
     final Machine machine;
     final int site;
     final List<Heard> heard = new ArrayList<>();
+    /** As the leader has last dated a receipt. */
+    ShardPresence echoed = ShardPresence.getDefaultInstance();
+
     final SiteSummary.Builder summary = SiteSummary.newBuilder();
     final LinkStates.Builder linkStates = LinkStates.newBuilder();
     SiteGrant grant = SiteGrant.getDefaultInstance();
@@ -312,6 +315,9 @@ final class WritingAgent implements LinkHandler {
     public void onFrame(Link link, byte[] bytes) {
         ControllerFrame frame = LinkedAgent.parse(bytes);
         int controller = frame.getPresence().getController();
+        if (frame.getMessagesList().stream().anyMatch(ToSite::hasReceipt)) {
+            echoed = frame.getEcho().getShard();
+        }
         if (frame.hasPresence() && !link.equals(links.forcePut(controller, link))) {
             sendTo(controller, header().setHello(SiteHello.getDefaultInstance()));
         }
