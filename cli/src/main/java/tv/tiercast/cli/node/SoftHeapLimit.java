@@ -46,12 +46,15 @@ final class SoftHeapLimit {
         return Math.min(wanted + HeapHeadroom.aheadOf(wanted), suppliedBytes.getAsLong() + STEP_BYTES);
     }
 
-    /** Until the memory has come, the heap is collected more often. Half of what is free stays for a storm. */
+    /**
+     * Until the memory has come, the heap is collected more often. A collection costs by what is held, so there is always as
+     * much room again. Half of what is free stays for a storm.
+     */
     long bytes() {
         long held = heldBytes;
         long supplied = suppliedBytes.getAsLong();
         long readyBytes = Math.min(wantedBytes(), supplied - HeapHeadroom.aheadOf(supplied));
-        return Math.min(Math.max(held + LEAST_ROOM_BYTES, readyBytes), (held + maxBytes) / 2);
+        return Math.min(Math.max(held + Math.max(held, LEAST_ROOM_BYTES), readyBytes), (held + maxBytes) / 2);
     }
 
     void onCollected(long leftBytes) {

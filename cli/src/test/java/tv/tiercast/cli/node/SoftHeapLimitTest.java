@@ -44,6 +44,16 @@ class SoftHeapLimitTest {
     }
 
     @Test
+    void aHeapThatHoldsFarMoreThanItsAudienceExplainsGetsAsMuchRoomAgain() {
+        limit.makeRoomFor(() -> 2_000_000);
+        supplyAll();
+
+        limit.onCollected(3_000 * MB);
+
+        assertThat(limit.bytes()).isEqualTo(6_000 * MB);
+    }
+
+    @Test
     void halfOfWhatIsFreeStaysFree() {
         limit.makeRoomFor(() -> 20_000_000);
         limit.onCollected(500 * MB);

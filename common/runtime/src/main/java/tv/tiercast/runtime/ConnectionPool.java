@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Bounds a server's connections without ever turning a new one away. Past the bound it closes the oldest connection of
@@ -23,7 +24,7 @@ public final class ConnectionPool<C> {
         }
     }
 
-    private final int capacity;
+    private final IntUnaryOperator capacity;
     private final Consumer<C> close;
     private final Map<Object, Share> byHolder = new HashMap<>();
     private final Map<C, Share> byConnection = new HashMap<>();
@@ -32,6 +33,11 @@ public final class ConnectionPool<C> {
     private long arrivals;
 
     public ConnectionPool(int capacity, Consumer<C> close) {
+        this(held -> capacity, close);
+    }
+
+    /** @param capacity is asked at each arrival, by one thread at a time, and given how many the pool then holds */
+    public ConnectionPool(IntUnaryOperator capacity, Consumer<C> close) {
         this.capacity = capacity;
         this.close = close;
     }
@@ -46,7 +52,7 @@ public final class ConnectionPool<C> {
             share.oldestFirst.add(connection);
             largestFirst.add(share);
             byConnection.put(connection, share);
-            if (byConnection.size() <= capacity) {
+            if (byConnection.size() <= capacity.applyAsInt(byConnection.size())) {
                 return;
             }
             evicted = largestFirst.first().oldestFirst.iterator().next();

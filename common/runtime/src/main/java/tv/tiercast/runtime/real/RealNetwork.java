@@ -43,6 +43,8 @@ final class RealNetwork implements Network {
     private final Supplier<UrgentThreads> urgent;
     private final ExecutorService lookups = Executors.newCachedThreadPool(new DefaultThreadFactory("lookup", true));
     private final Supplier<Lobby> lobby = Suppliers.memoize(Lobby::new);
+    private final Supplier<Lobby> callers =
+            Suppliers.memoize(() -> Lobby.forLinks(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
     private final RecentLines refusals = new RecentLines();
     private final LinkGuard guard;
     private @Nullable SenderThreads senders;
@@ -69,7 +71,7 @@ final class RealNetwork implements Network {
     @Override
     public Listener listen(Address address, Supplier<Loop> loops, LinkHandler handler) {
         Tls contexts = requireTls();
-        Lobby strangers = lobby();
+        Lobby strangers = callers.get();
         HandshakeQueue handshakes = new HandshakeQueue(Runtime.getRuntime().availableProcessors(), acceptLoop.get());
         // A plain Bootstrap hands us each accepted channel, so that the caller can choose its loop.
         ChannelFuture bind = new Bootstrap()

@@ -12,7 +12,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LobbyTest {
-    private final Lobby lobby = new Lobby();
+    private Lobby lobby = new Lobby();
+    private long nowMs;
+    private long spareFiles;
 
     @Test
     void aFloodFromOneAddressClosesOnlyItsOwnStrangers() {
@@ -24,6 +26,23 @@ class LobbyTest {
                 Stream.generate(() -> enter("192.0.2.1")).limit(9000).toList();
         assertThat(flood.stream().filter(Channel::isOpen).count()).isBetween(1L, 8191L);
         assertThat(List.of(neighbour, known, flood.get(8999))).allMatch(Channel::isOpen);
+    }
+
+    @Test
+    void aHerdOfCallersWaitsWholeForAsLongAsFilesAreSpare() {
+        lobby = new Lobby(() -> spareFiles, () -> nowMs, Channel::close);
+        spareFiles = 12_000;
+        List<Channel> herd =
+                Stream.generate(() -> enter("192.0.2.1")).limit(12_000).toList();
+        assertThat(herd).allMatch(Channel::isOpen);
+
+        spareFiles = -1;
+        nowMs += 1_000;
+        for (int i = 0; i < 100; i++) {
+            enter("192.0.2.2");
+        }
+
+        assertThat(herd.stream().filter(Channel::isOpen).count()).isEqualTo(11_900);
     }
 
     private Channel enter(String host) {
