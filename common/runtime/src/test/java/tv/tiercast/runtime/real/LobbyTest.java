@@ -30,7 +30,7 @@ class LobbyTest {
 
     @Test
     void aHerdOfCallersWaitsWholeForAsLongAsFilesAreSpare() {
-        lobby = new Lobby(() -> spareFiles, () -> nowMs, Channel::close);
+        lobby = new Lobby(() -> spareFiles, () -> nowMs, HandshakeQueue::abandon);
         spareFiles = 12_000;
         List<Channel> herd =
                 Stream.generate(() -> enter("192.0.2.1")).limit(12_000).toList();
