@@ -82,6 +82,19 @@ class ZonesTest {
     }
 
     @Test
+    void aNewcomerMustNameItsZoneOnceAnotherHas() {
+        ReplicationCluster cluster = ReplicationCluster.started(3, 3, 1);
+        Cluster changes = cluster.node(0).cluster;
+        Member newcomer = ReplicationCluster.member(3);
+        cluster.await(changes.add(ReplicationCluster.member(1).inZone("north")));
+
+        assertThatThrownBy(() -> cluster.await(changes.add(newcomer)))
+                .hasMessageContaining("ZONE=" + newcomer.peerAddress());
+        assertThat(cluster.await(changes.add(newcomer.inZone("north"))).members())
+                .hasSize(4);
+    }
+
+    @Test
     void aZoneThatCouldBeMistakenForAnotherIsRefused() {
         assertThatThrownBy(() -> ReplicationCluster.member(0).inZone("North ")).hasMessageContaining("'North '");
     }

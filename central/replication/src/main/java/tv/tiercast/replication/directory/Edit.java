@@ -67,6 +67,13 @@ public interface Edit {
             now.members().stream()
                     .filter(other -> other.id() != member.id() && !now.gone().contains(other.id()))
                     .forEach(other -> Member.requireOwnPorts(List.of(other, member)));
+            // It would pass for a zone of its own, and so might get a second replica of its data centre's shards.
+            if (member.zone().isEmpty()
+                    && now.member(member.id()).isEmpty()
+                    && now.members().stream().anyMatch(other -> !other.zone().isEmpty())) {
+                throw new BadInputException("this cluster's controllers have zones, so name the new one's too, as in ZONE="
+                        + member.peerAddress());
+            }
         };
     }
 
