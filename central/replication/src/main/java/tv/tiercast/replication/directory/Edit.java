@@ -71,8 +71,9 @@ public interface Edit {
             if (member.zone().isEmpty()
                     && now.member(member.id()).isEmpty()
                     && now.members().stream().anyMatch(other -> !other.zone().isEmpty())) {
-                throw new BadInputException("this cluster's controllers have zones, so name the new one's too, as in ZONE="
-                        + member.peerAddress());
+                throw new BadInputException(
+                        "this cluster's controllers have zones, so name the new one's too, as in ZONE="
+                                + member.peerAddress());
             }
         };
     }
