@@ -73,6 +73,12 @@ The first version rested right after a stall too. Its estimate of a late answer 
 At full size the controllers [did get a flood after the cut](less-work-in-a-storm.md#the-second-after-the-cut-has-two-causes), which synthetic sites on quick machines had not made. By one controller's byte counts, the sites sent about twice what was then replicated.
 A large append was repeated on its own link until that had lagged for 250 ms, though a link loses nothing. `LongTailTest` counted two such copies. Now none goes until an echo shows that the last was read. One that a controller reads and drops waits up to 200 ms longer for its repeat. The gain at full size is not measured by itself.
 
+### Room for a herd
+
+In a full-size run that collapsed, one controller closed 82,000 connections, up to 4,300 a second, and each caller dialled again. Callers that wait for their handshake counted as strangers, who get an eighth of the process's files: 2,500 there. They may now stay until three quarters of the files are in use.
+With 1,400 files, a real controller closed 1,125 of 1,300 waiting callers before, and closes 426. That this closed the 82,000 is inferred, and the gain at full size is not measured.
+Collectors took one to two cores in that run. We take it that much was held, and that 640 MB of room was too little, so the room is now at least what is held.
+
 ## What lost
 
 | Trial, in the evening | Result |
