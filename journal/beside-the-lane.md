@@ -1,6 +1,6 @@
 # Reading and sending beside the lane
 
-**This is not in the product.** It is kept as [a patch](unlanded/beside-the-lane.patch), for [the reasons at the end](#why-it-was-left-out).
+**This is not in the product.** It is kept as [a patch](unlanded/beside-the-lane.patch) that applies to `2cc90a39`, for [the reasons at the end](#why-it-was-left-out).
 
 **The problem.** The kernel's work for viewers' datagrams was [a fifth of a calm lane](riders-without-a-survey.md#what-the-profiles-showed), and more in a wake. The reports' socket holds 10,000 datagrams with a buffer of 4 MiB, which is 200 ms at 50,000 viewers. It overflowed in every wake, and in most starts of 50 sites.
 
