@@ -182,7 +182,7 @@ final class Chores {
     }
 
     private void addSpare(Runnable then) {
-        Member spare = SimFleet.member(fleet.controllers().size() - 1);
+        Member spare = fleet.member(fleet.controllers().size() - 1);
         Predicate<Directory> added = known -> {
             addedByVersion = known.member(spare.id()).isPresent() ? known.version() : addedByVersion;
             return known.member(spare.id()).isPresent();

@@ -87,7 +87,7 @@ final class SimFleet {
     /** Gives each founder, which must be down, a new disk with a new cluster on it. */
     void createCluster(Settings first) {
         List<Member> members = IntStream.range(0, scenario.controllers())
-                .mapToObj(id -> member(id).inZone(scenario.zoneOf(id)))
+                .mapToObj(this::member)
                 .toList();
         for (Member member : members) {
             SimHost host = controllers.get(member.id());
@@ -117,12 +117,13 @@ final class SimFleet {
         return controllers.subList(0, scenario.controllers());
     }
 
-    static Member member(int id) {
+    Member member(int id) {
         return new Member(
                 id,
                 Address.loopback(7000 + 10 * id),
                 Address.loopback(7001 + 10 * id),
-                Address.loopback(7002 + 10 * id));
+                Address.loopback(7002 + 10 * id),
+                scenario.zoneOf(id));
     }
 
     SimHost host(Node node) {
