@@ -66,7 +66,8 @@ It now follows the audience, at 1.3 kB a viewer, and rises only as the memory co
 
 A standby asked five times a second for a lease that it needs only if its owner fails. It now asks once a second while that owner is well. That took a controller's datagrams in calm from 13,800 a second each way to 9,900, and did not change a store's time. A fallback just after an owner's death waits a round trip for its lease.
 The first version rested right after a stall too. Its estimate of a late answer then stayed high for long, so it missed a pause of the controllers, and took over from an owner that had noticed it. `StandbyTest` found that.
-**It is not kept,** though all the figures here have it. With it a request took 1,052 ms in `AgentFailoverTest`, whose limit is 1,000.
+I then took it out again, since a request took 1,052 ms in `AgentFailoverTest`, whose limit is 1,000. That was wrong: of nine other seeds, one has such a request with it and one without. That tail is not traced.
+Without it, `restarts` at full size had a median of 358 ms in place of 48, though other changes and worse hosts came with that. Its faults leave one controller with every shard, and so with all 30,000 questions a second. That one's datagram thread was full, and its socket dropped up to 38,000 in 3 s.
 
 ### No copy behind an unread one
 
@@ -78,6 +79,11 @@ A large append was repeated on its own link until that had lagged for 250 ms, th
 In a full-size run that collapsed, one controller closed 82,000 connections, up to 4,300 a second, and each caller dialled again. Callers that wait for their handshake counted as strangers, who get an eighth of the process's files: 2,500 there. They may now stay until three quarters of the files are in use.
 With 1,400 files, a real controller closed 1,125 of 1,300 waiting callers before, and closes 426. That this closed the 82,000 is inferred, and the gain at full size is not measured.
 Collectors took one to two cores in that run. We take it that much was held, and that 640 MB of room was too little, so the room is now at least what is held.
+
+### No handover for a fault's queue
+
+In that same run a pause left one controller with all the shards, and a steady queue of about a second in its network. That passed for a slow path, so it handed its shards on 2.5 s later. Each handover waited in the same queue with its shard stopped, for 0.6 to 4.5 s, and the queue went along.
+A delay within 12 s of a voter's being down now counts as one that comes and goes. The gain at full size is not measured. This and the standbys' rest are only in [a patch](unlanded/quiet-when-swamped.md).
 
 ## What lost
 

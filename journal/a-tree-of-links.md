@@ -204,7 +204,7 @@ Whether a better tier *fits* needs one plan for all links, which `GivingWay` mak
 | 101-400 | 17 | Claims named tiers above the goal, and too little for a viewer that would move alone. A ride counted as an entitlement. `joins_may_park` was ignored. The greedy fit missed room under `max_groups`, so `GiveWay` now tries the promise's own way last. |
 | 2001-2450 | 8 | Without last resorts, a weak link parked somebody where devices have different lowest tiers. |
 | 3001-3400 | 2 | Another viewer's ride hid what a request took of a refused one's room. A join parked past such a refusal. |
-| 4001-4400, 5001-5450 and about 340 from 6001 | 7 | A ride was free because the asker had that tier on the link, and the asker then moved on. That mended three of these, and seed 276. |
+| 4001-4400, 5001-5450 and about 340 from 6001 | 7 | A ride was free because the asker had that tier on the link, and the asker then moved on. That mended three of these, and seed 276. It was [taken out again](unlanded/riders-on-a-tree.patch), since it left viewers below their goals in seed 5 of `ChainFuzzTest`. |
 | 7001-7200 | 3 | Nothing. All three are of `priority`, and 7083 passes without the last mend. |
 
 That is about 2,650 seeds, where the goal was 5,000. One finding was the checker's own mistake: it summed floors over a way, where each link must be judged by itself. None broke `handoff` or `durable`. These were not mended, and their histories change with the code:

@@ -261,7 +261,7 @@ In the burst the mean controller computed for 2.8 cores, was in the kernel for 2
 
 **One shard seems to have stopped for about 7 s, with no fault.** The three last machines held sites of shard 7 alone. The p99 jumped at 34 s, and at 41 s that shard's leader, on the starved controller, was elected again in a new term. Its other shards went on. Nothing else is in the logs, so we do not know whether its loop was blocked or its followers unheard.
 
-## What stands in the way now
+## What stood in the way after those runs
 
 1. **A shard that stalls alone,** as above, and the five to seven slow seconds after a controller's pause. Neither is traced, and each sets a p99 of seconds.
 2. **The controllers' cores in a burst.** The shards' threads wait three to four times as long as they run. The kernel and the tunnel take a third of each machine, and the history 0.6 cores. A record still allocates 1.4 kB, which costs either memory or the collector's time.
@@ -407,3 +407,13 @@ In the burst the mean controller computed for 3.3 cores, was in the kernel for 2
 
 1. **The evening's p99 is now eight times the limit,** from 19 to 70 times. The four seconds after the cut set it: the first had a median of 0.6 s, while the bare probe took 30 / 342 ms.
 2. **`restarts` is worse than in the run before, and the tunnels were not full.** Medians of 1 to 5 s lasted until about 12 s after a restarted controller listened. One run on noisier hosts cannot say which change did that.
+
+The samples show two causes. One controller led every shard after each fault, and 30,000 questions a second then filled its datagrams' thread, since standbys no longer rested. And leaders passed shards on 32 times for a queue that the fault had brought. [A patch](unlanded/quiet-when-swamped.md) has mends for both, which no full-size run has tried.
+
+## What stands in the way now
+
+1. **Two survivors that are near their limit [do not recover](a-swamped-controller.md).** Synthetic sites show it at 5,600 sites on three controllers, and not at 4,000.
+2. **A fault within seconds of a restart** leaves one controller with every shard, and a cold one with the only other vote. Requests then wait for seconds.
+3. **A cut of every link** sends 3,000 large records by TCP, which fill the controllers' tunnels for a second. On a site machine, 50 sites' cuts take [48 to 80 ms](less-work-in-a-storm.md) at p99 even on a quiet host.
+4. **A burst's median is five times the limit,** and a calm one's twice. With quick synthetic sites the controllers hold a record for only 9 ms of a burst, so most of that is the site machines' own work.
+5. **A machine that is slow, or loses half its cores to its host,** has 1.7% of the viewers, and so sets the p99 alone. It also raises viewers late while its first audience joins.

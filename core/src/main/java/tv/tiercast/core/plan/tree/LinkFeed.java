@@ -101,11 +101,6 @@ final class LinkFeed {
         return cohorts;
     }
 
-    /** Whether somebody has been on a tier since the plan began. A newcomer may yet leave it to those who ride along. */
-    boolean hasStayerOn(int tier) {
-        return cohorts(tier) > 0 && behind.stream().anyMatch(cohort -> cohort.tier == tier && cohort.firstTier == tier);
-    }
-
     int costKbps(int tiers) {
         int kbps = 0;
         for (int rest = tiers; rest != 0; rest &= rest - 1) {

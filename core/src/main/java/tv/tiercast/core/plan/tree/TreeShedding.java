@@ -177,7 +177,7 @@ final class TreeShedding {
     private boolean ridesPastWaiting(Step step) {
         for (TreeCohort cohort : step.feed.behind) {
             for (LinkFeed feed = cohort.feed;
-                    cohort.tier == step.from && feed != null && !feed.hasStayerOn(step.to);
+                    cohort.tier == step.from && feed != null && feed.cohorts(step.to) == 0;
                     feed = feed.above) {
                 wantingRanks = wantingRanks == null ? plan.firstWantingRanks() : wantingRanks;
                 if (wantingRanks[feed.link] < cohort.rank) {
