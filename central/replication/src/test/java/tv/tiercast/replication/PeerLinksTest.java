@@ -30,6 +30,21 @@ class PeerLinksTest {
         assertThat(cluster.node(2).cluster.status().reachable()).containsExactly(0, 1, 2);
     }
 
+    @Test
+    void theSilentLinksOfAPeerWithASteadyPulseAreReplacedSoon() {
+        cluster.awaitSettled(0);
+        cluster.world
+                .network()
+                .tapFrames((from, to, frame) ->
+                        from.equals(cluster.machine(2)) && to.equals(cluster.machine(1)) && frame.length > 0
+                                ? null
+                                : frame);
+
+        assertThat(cluster.world.run(
+                        Duration.ofSeconds(3), () -> !cluster.node(2).cluster.isInTouchWith(1)))
+                .isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {50, 100, 300, 600, 1_000, 2_000})
     void anElectionOutlastsALongRoundTrip(int pausedMs) {

@@ -53,6 +53,22 @@ class SlowControllerTest {
     }
 
     @Test
+    void aSteadyQueueJustAfterAPeersFailureMovesNoShardUnlessItLasts() {
+        ReplicationCluster cluster = ReplicationCluster.started(6, 3, 1);
+        cluster.awaitSettled(0);
+        List<Long> terms = terms(cluster);
+        cluster.machine(1).pause();
+        cluster.run(1_000);
+        cluster.machine(1).resume();
+
+        delay(cluster, 40);
+        cluster.run(8_000);
+        assertThat(terms(cluster)).isEqualTo(terms);
+        cluster.run(8_000);
+        assertThat(leads(cluster, 0)).isZero();
+    }
+
+    @Test
     void aLeaderThatIsSlowWheneverItLeadsIsTriedLessAndLessOften() {
         ReplicationCluster cluster = ReplicationCluster.started(2, 3, 1);
         cluster.awaitSettled(0);

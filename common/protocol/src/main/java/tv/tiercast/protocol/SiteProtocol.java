@@ -11,6 +11,9 @@ public final class SiteProtocol {
     /** An agent asks its shard's leader for a sign of life once the last is this old, which leaves time to ask the others too. */
     public static final long ASK_MS = 200;
 
+    /** A standby asks only this often while its owner is well. It would need its lease only if that changed. */
+    public static final long RESTING_ASK_MS = 1_000;
+
     /** An agent asks on each link at least this often, though it may have no work for it. */
     public static final long IDLE_LINK_MS = 4_000;
 

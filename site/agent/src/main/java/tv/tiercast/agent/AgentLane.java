@@ -373,6 +373,11 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         }
 
         @Override
+        public boolean mayRest() {
+            return guarded.stream().allMatch(each -> each.site().standsByAWellOwner());
+        }
+
+        @Override
         public void onTopology(Topology topology) {
             if (first) {
                 topologies.accept(topology);

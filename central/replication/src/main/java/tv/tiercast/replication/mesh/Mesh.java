@@ -186,7 +186,7 @@ public final class Mesh {
         return new OutboundLink(route(address), lanes.get(hello.getLane()), dated, onOpened, onNotice)
                 .start(
                         platform.network(),
-                        () -> hello.getCluster() != 0 && pulseOf(hello.getTo()).isUsual());
+                        () -> hello.getCluster() != 0 && pulseOf(hello.getTo()).isOnlyBehind());
     }
 
     private Address route(Address advertised) {

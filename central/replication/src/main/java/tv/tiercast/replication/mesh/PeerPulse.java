@@ -17,9 +17,9 @@ public record PeerPulse(long silentMs, long earnedMs) {
         return silentMs > DOUBT_MS;
     }
 
-    /** Whether it is no later than must be expected. */
-    boolean isUsual() {
-        return silentMs <= Math.max(DOUBT_MS, earnedMs);
+    /** Whether it keeps stalling, and is no later now than must be expected. */
+    boolean isOnlyBehind() {
+        return isOverloaded() && silentMs <= earnedMs;
     }
 
     public boolean isOverloaded() {

@@ -24,6 +24,9 @@ final class Slowness {
     private final ReplicaContext shard;
     private final Map<Integer, Verdict> verdicts = new TreeMap<>();
 
+    private boolean hasMetAll;
+    private long faultMs = -ERRATIC_FOR_MS;
+
     private static final class Verdict {
         long suspectMs;
         long steadyMs;
@@ -54,6 +57,13 @@ final class Slowness {
             return;
         }
         List<Integer> voters = shard.raft.members().getVotersList();
+        long down = voters.stream()
+                .filter(id -> id != shard.self() && !shard.host.isUp(id))
+                .count();
+        hasMetAll |= down == 0 && voters.size() > 2;
+        faultMs = hasMetAll && down == 1 ? shard.nowMs() : faultMs;
+        // Whoever has taken a failed peer's shards may have a queue, which can be as steady as a path's delay.
+        boolean afterFault = shard.nowMs() - faultMs < ERRATIC_FOR_MS;
         PeerMeasurements measured = shard.host.measurements();
         Map<Integer, Long> nearestUs = new TreeMap<>();
         for (int voter : voters) {
@@ -64,7 +74,9 @@ final class Slowness {
         if (nearestUs.size() > 2) {
             long bestUs = nearestUs.values().stream().min(Long::compare).orElseThrow();
             nearestUs.forEach((voter, us) -> judge(
-                    verdicts.computeIfAbsent(voter, id -> new Verdict()), us - 2 * bestUs, measured.isErratic(voter)));
+                    verdicts.computeIfAbsent(voter, id -> new Verdict()),
+                    us - 2 * bestUs,
+                    afterFault || measured.isErratic(voter)));
         }
     }
 

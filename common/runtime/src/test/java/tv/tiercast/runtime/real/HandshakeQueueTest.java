@@ -10,8 +10,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.testing.OpenBug;
 
 class HandshakeQueueTest {
     /** With the one that overdraws it. */
@@ -63,6 +65,24 @@ class HandshakeQueueTest {
         loop.pass(100);
 
         assertThat(take(2)).containsExactly("of the herd", "other");
+    }
+
+    @Test
+    void aFloodFromACallersOwnHostKeepsItOut() throws InterruptedException {
+        for (int caller = 0; caller < BURST; caller++) {
+            call("a", "early");
+        }
+        HandshakeQueue.Place genuine = call("a", "genuine");
+        for (int step = 0; step < 500; step++) {
+            IntStream.range(0, 3).forEach(unused -> call("a", "flood"));
+            loop.pass(10);
+        }
+        take(BURST + 5 * HandshakeQueue.PER_CORE_AND_SECOND);
+        loop.pass(1);
+
+        OpenBug.breaks(
+                "Hellos that never finish use up the listener's pace.",
+                () -> assertThat(genuine.takenMs()).isPositive());
     }
 
     @Test

@@ -22,6 +22,8 @@ final class ControllerEchoes {
     /** An answer that is this much later than usual has been lost, or has waited for a lost segment. */
     private static final long STALL_MS = 150;
 
+    final Queueing queueing = new Queueing();
+
     private final SiteClock clock;
     private final RoundTrips roundTrips = new RoundTrips();
     private long stampMs;
@@ -56,7 +58,7 @@ final class ControllerEchoes {
 
     /** Whether the last question is this old, and older still the longer the controller has been silent. */
     boolean mayAsk(long gapMs, long nowMs) {
-        return nowMs - askedMs >= Math.max(gapMs, backOffMs);
+        return nowMs - askedMs >= Math.max(Math.max(gapMs, backOffMs), queueing.questionGapMs(nowMs));
     }
 
     void onAsked(long nowMs) {
@@ -81,6 +83,7 @@ final class ControllerEchoes {
         if (newest && agentMs != 0) {
             watchForSleep(echo, nowMs);
             roundTrips.add(Math.max(0, nowMs - agentMs - echo.getHeldMs()));
+            queueing.onAnswer(agentMs, roundTrips.newestMs(), nowMs);
         }
         framesStampMs = agentMs;
         framesSinceMs = Math.min(agentMs + leastMs(Math.min(LONGEST_HOLD_MS, echo.getHeldMs())), nowMs);

@@ -159,7 +159,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         }
         AgentFrame plain =
                 frame.setNowMs(nowMs).setLosesDatagrams(path.isLossy()).build();
-        boolean inDoubt = path.isInDoubt(plain.getSerializedSize());
+        boolean inDoubt = path.isInDoubt(plain.getSerializedSize()) && !isOnlySwamped(nowMs);
         byte[] bytes = (inDoubt ? frame.setHearsNoDatagrams(true).build() : plain).toByteArray();
         if (!onLink) {
             path.send(bytes);
@@ -170,6 +170,11 @@ public final class ControllerLink extends BatchedLink<FromSite> {
                 progress.onAsked(nowMs);
             }
         }
+    }
+
+    /** Whether its datagrams are late only because everything is. */
+    private boolean isOnlySwamped(long nowMs) {
+        return echoes.queueing.isSwamped(nowMs) && path.hasKeys() && !path.isBlocked();
     }
 
     void onDatagram(byte[] data, int length) {
@@ -237,9 +242,12 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             return;
         }
         long patienceMs = SiteProtocol.ASK_MS + echoes.roundTrips().newestMs();
-        if (nowMs - Math.max(progress.unansweredSinceMs(), clock.runningSinceMs(nowMs)) > UNANSWERED_MS) {
+        long blamedSinceMs = Math.max(clock.runningSinceMs(nowMs), echoes.queueing.clearSinceMs(nowMs));
+        if (nowMs - Math.max(progress.unansweredSinceMs(), blamedSinceMs) > UNANSWERED_MS) {
             link.abort();
-        } else if (progress.isQuestionDue(owesCatalog, patienceMs, nowMs) && !owesAnswer(nowMs)) {
+        } else if (progress.isQuestionDue(owesCatalog, patienceMs, nowMs)
+                && !owesAnswer(nowMs)
+                && (!isOnlySwamped(nowMs) || nowMs - progress.askedMs() >= SiteProtocol.IDLE_LINK_MS)) {
             ask(true, nowMs);
         } else if (nowMs - echoes.unansweredSinceMs() > patienceMs) {
             askUnlessWithin(SiteProtocol.ASK_MS, nowMs); // so that its return is noticed

@@ -45,6 +45,9 @@ public final class Controllers {
         /** Whether all the sites have other owners, which are alive. Those go first in a herd of callers. */
         boolean onlyStandsBy();
 
+        /** Whether those owners also give no cause for doubt, so that the lane needs no lease. */
+        boolean mayRest();
+
         /** For each site, that of the cluster to which it belongs. */
         Stream<OptionalLong> foundings();
 
@@ -53,6 +56,8 @@ public final class Controllers {
 
     /** After so long without a shard's service, all controllers are dialled, since its replicas may have moved. */
     private static final long SEARCH_AFTER_MS = 3_000;
+
+    private static final long ANSWERED_SEARCH_AFTER_MS = 60_000;
 
     /** Dials of a controller that has just died would take a lane's time in the midst of the failover. */
     private static final BackOff OWNERS_REDIALS = new BackOff(500, 1_000, 0.5);
@@ -114,12 +119,14 @@ public final class Controllers {
     public long ask(long nowMs) {
         long dueMs = Long.MAX_VALUE;
         boolean lost = false;
+        boolean resting = listener.mayRest();
         for (ShardRoute shard : inUse()) {
+            shard.contact().setResting(resting, nowMs);
             dueMs = Math.min(dueMs, shard.ask(nowMs));
             if (shard.isBroken()) {
                 review();
             }
-            lost |= nowMs - Math.max(shard.contact().servedMs(), clock.runningSinceMs(nowMs)) > SEARCH_AFTER_MS;
+            lost |= mayHaveMoved(shard.contact(), nowMs);
         }
         boolean fetching = false;
         for (ControllerLink link : links) {
@@ -135,6 +142,13 @@ public final class Controllers {
             relink();
         }
         return dueMs;
+    }
+
+    /** A search doubles every controller's links, so it waits longer while a replica answers. That one would tell of a move. */
+    private boolean mayHaveMoved(ShardContact shard, long nowMs) {
+        long unservedMs = nowMs - Math.max(shard.servedMs(), clock.runningSinceMs(nowMs));
+        boolean answers = !searching && shard.hasAnsweringReplica(SEARCH_AFTER_MS, nowMs);
+        return unservedMs > (answers ? ANSWERED_SEARCH_AFTER_MS : SEARCH_AFTER_MS);
     }
 
     /** The open links, to all controllers together. */
@@ -384,6 +398,16 @@ public final class Controllers {
                             @Override
                             public BackOff backOff() {
                                 return listener.onlyStandsBy() ? STANDBYS_REDIALS : OWNERS_REDIALS;
+                            }
+
+                            @Override
+                            public boolean isInReach() {
+                                return link.echoes.queueing.isBehind(clock.nowMs());
+                            }
+
+                            @Override
+                            public boolean isSwamped() {
+                                return link.echoes.queueing.isSwamped(clock.nowMs());
                             }
                         },
                         network.paced(link)));

@@ -17,6 +17,7 @@ final class LinkProgress {
     private long lagsSinceMs = NEVER;
     private long laggingAskAtMs;
     private long idleAskAtMs;
+    private long askedMs;
     private long frames;
     private long behindSinceMs = NEVER;
     private boolean overtaken;
@@ -41,6 +42,7 @@ final class LinkProgress {
 
     void onAsked(long nowMs) {
         onSent(nowMs);
+        askedMs = nowMs;
         unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
         long gapMs = Math.min(LONGEST_LAGGING_GAP_MS, Math.max(SiteProtocol.ASK_MS, (nowMs - lagsSinceMs) / 4));
         laggingAskAtMs = nowMs + clock.jitter(gapMs, 0.125);
@@ -88,6 +90,10 @@ final class LinkProgress {
     /** For how long the controller has not said that it reads what it is sent. */
     long lagMs(long nowMs) {
         return expectedMs > readMs ? nowMs - Math.max(readMs, expectingSinceMs) : 0;
+    }
+
+    long askedMs() {
+        return askedMs;
     }
 
     /** The first question on it since its last frame. */

@@ -56,6 +56,8 @@ public final class ShardContact {
     private long hurriedSinceMs = NEVER;
     private long hurryAtMs;
     private long resumedMs = -NEVER;
+    private boolean resting;
+    private long restedMs;
 
     ShardContact(SiteClock clock, long servedMs) {
         this.clock = clock;
@@ -64,6 +66,16 @@ public final class ShardContact {
 
     void setReplicas(List<ControllerLink> links) {
         replicas = links;
+    }
+
+    /** A lane that rests lets its lease lapse between questions. It asks at once when the rest ends. */
+    void setResting(boolean rests, long nowMs) {
+        if (resting && !rests) {
+            askAtMs = Math.min(askAtMs, nowMs);
+            periodMs = SiteProtocol.ASK_MS;
+        }
+        resting = rests;
+        restedMs = rests ? nowMs : restedMs;
     }
 
     /**
@@ -101,7 +113,7 @@ public final class ShardContact {
     /** A controller has spoken of the shard. */
     void onWord(ControllerLink from, boolean served, long nowMs) {
         if (replicas.contains(from)) {
-            silenceEndedMs = heardMs != 0 && nowMs - heardMs > SiteProtocol.LEASE_MS ? nowMs : silenceEndedMs;
+            silenceEndedMs = isLongUnheard(nowMs) ? nowMs : silenceEndedMs;
             heardMs = nowMs;
             lullEndedMs = isSilent(nowMs) ? nowMs : lullEndedMs;
             unansweredSinceMs = NEVER;
@@ -170,12 +182,18 @@ public final class ShardContact {
 
     /** Whether what the replicas say now may have waited through a silence, theirs or our own. */
     public boolean mayBeReadingBacklog(long nowMs) {
-        return (heardMs != 0 && nowMs - heardMs > SiteProtocol.LEASE_MS) || nowMs - silenceEndedMs < BACKLOG_MS;
+        return isLongUnheard(nowMs) || nowMs - silenceEndedMs < BACKLOG_MS;
     }
 
     /** When a replica last spoke of the shard; 0 if none has. */
     public long lastWordMs() {
         return heardMs;
+    }
+
+    /** Whether a replica has spoken within so long, or is only behind. */
+    boolean hasAnsweringReplica(long withinMs, long nowMs) {
+        return (heardMs != 0 && nowMs - heardMs < withinMs)
+                || replicas.stream().anyMatch(replica -> replica.echoes.queueing.isBehind(nowMs));
     }
 
     /** When a replica last spoke after a stall, as on a path that loses packets. */
@@ -199,8 +217,17 @@ public final class ShardContact {
         return provedMs;
     }
 
+    /** A rest is no silence. */
+    private boolean isLongUnheard(long nowMs) {
+        return heardMs != 0 && nowMs - Math.max(heardMs, restedMs) > SiteProtocol.LEASE_MS;
+    }
+
     private boolean isPaused(long nowMs) {
         return askAtMs != 0 && nowMs - askAtMs > PAUSE_MS;
+    }
+
+    private boolean isJustWoken(long nowMs) {
+        return nowMs - resumedMs <= UNSERVED_CUT_OFF_MS;
     }
 
     private boolean isOverdue(long askedMs, long nowMs) {
@@ -211,7 +238,9 @@ public final class ShardContact {
         resumedMs = isPaused(nowMs) ? nowMs : resumedMs;
         if (first != null) {
             roundTrips = first.echoes.roundTrips();
-            first.askUnlessWithin(SiteProtocol.ASK_MS / 2, nowMs);
+            // A shard that has long had no leader is asked little, since the next one tells its agents.
+            boolean unserved = nowMs - servedMs > UNSERVED_CUT_OFF_MS && !isJustWoken(nowMs);
+            first.askUnlessWithin(unserved ? LONGEST_GAP_MS * 3 / 4 : SiteProtocol.ASK_MS / 2, nowMs);
         }
         if (first == null || first.echoes.unansweredSinceMs() != NEVER) {
             unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
@@ -220,7 +249,7 @@ public final class ShardContact {
         roundAtMs = roundAtMs == NEVER ? nowMs + roundTrips.lateMs() : roundAtMs;
         // No lease is to be had behind a slower controller, so it is asked less.
         long slowedMs = Math.min(2 * SiteProtocol.ASK_MS, Math.max(SiteProtocol.ASK_MS, roundTrips.usualMs() / 2));
-        periodMs = clock.jitter(slowedMs, 0.05);
+        periodMs = clock.jitter(resting ? SiteProtocol.RESTING_ASK_MS : slowedMs, 0.05);
         askAtMs = nowMs + periodMs;
     }
 }

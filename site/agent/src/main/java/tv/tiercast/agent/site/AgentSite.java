@@ -259,6 +259,11 @@ public final class AgentSite implements Standing {
                 && ownership.highestEpoch() > delivered().owner().getEpoch();
     }
 
+    /** After a stall it goes on asking, since it must soon know again how long an answer usually takes. */
+    public boolean standsByAWellOwner() {
+        return !ownership.owned() && ownerDetector.isAtRest() && !ownerDetector.haveOwnLinksStalled();
+    }
+
     public boolean standsByALivingOwner() {
         return !ownership.owned() && ownerDetector.ownerIsAlive();
     }

@@ -99,6 +99,11 @@ final class SyntheticLane {
         }
 
         @Override
+        public boolean mayRest() {
+            return !owns;
+        }
+
+        @Override
         public Stream<OptionalLong> foundings() {
             return Stream.empty();
         }

@@ -32,7 +32,9 @@ class IdleTrafficTest {
     private static final long COUNTED_S = 10;
     private static final int SITES = 2;
 
-    /** An owner and a standby each ask about five times a second. */
+    /** An owner asks about five times a second, and its standby once. */
+    private static final double RESTING_FRAMES = 10;
+    /** A standby that has cause for doubt asks as often as its owner. */
     private static final double CALM_FRAMES = 14.5;
 
     private final Multiset<String> frames = HashMultiset.create();
@@ -44,8 +46,8 @@ class IdleTrafficTest {
     void anIdleSiteSendsAndGetsFewFrames() {
         play(IDLE, controller -> {});
 
-        assertThat(eachSecond("to")).isBetween(10.0, CALM_FRAMES);
-        assertThat(eachSecond("from")).isBetween(10.0, CALM_FRAMES);
+        assertThat(eachSecond("to")).isBetween(6.0, RESTING_FRAMES);
+        assertThat(eachSecond("from")).isBetween(6.0, RESTING_FRAMES);
     }
 
     @Test
