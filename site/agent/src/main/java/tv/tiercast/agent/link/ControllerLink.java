@@ -242,8 +242,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             return;
         }
         long patienceMs = SiteProtocol.ASK_MS + echoes.roundTrips().newestMs();
-        long blamedSinceMs = Math.max(clock.runningSinceMs(nowMs), echoes.queueing.clearSinceMs(nowMs));
-        if (nowMs - Math.max(progress.unansweredSinceMs(), blamedSinceMs) > UNANSWERED_MS) {
+        long owedSinceMs = Math.max(progress.unansweredSinceMs(), clock.runningSinceMs(nowMs));
+        if (nowMs - owedSinceMs > UNANSWERED_MS + echoes.queueing.graceMs(nowMs)) {
             link.abort();
         } else if (progress.isQuestionDue(owesCatalog, patienceMs, nowMs)
                 && !owesAnswer(nowMs)

@@ -17,11 +17,15 @@ final class Queueing {
     /** A controller that has said nothing for so long may be out of reach, and not behind. */
     private static final long FORGET_MS = 10_000;
 
+    /** Time for TCP to repeat a lost segment in that queue, each way. */
+    private static final int GRACE_ROUND_TRIPS = 4;
+
     private long shortestMs = NEVER;
     private long formerShortestMs = NEVER;
     private long shortestSinceMs;
     private long newestMs;
     private long lateAnswerMs = -NEVER;
+    private long lateMs;
 
     // A round is the answer to what was sent after the last round had ended, so one stall of either end makes only one.
     private int lateRounds;
@@ -40,6 +44,7 @@ final class Queueing {
             return;
         }
         lateAnswerMs = nowMs;
+        lateMs = roundTripMs;
         if (lateRounds == 0 || sentMs >= roundEndedMs) {
             lateRounds++;
             roundEndedMs = nowMs;
@@ -56,9 +61,9 @@ final class Queueing {
         return lateRounds > 0 && nowMs - lateAnswerMs < FORGET_MS;
     }
 
-    /** Since when the link's silence cannot be put down to the queue. */
-    long clearSinceMs(long nowMs) {
-        return isBehind(nowMs) ? nowMs : lateAnswerMs;
+    /** How much of a link's silence can be put down to the queue. One that stays silent while datagrams are answered is dead. */
+    long graceMs(long nowMs) {
+        return nowMs - lateAnswerMs < FORGET_MS ? GRACE_ROUND_TRIPS * lateMs : 0;
     }
 
     /** The least gap between two questions. */
