@@ -83,7 +83,7 @@ Collectors took one to two cores in that run. We take it that much was held, and
 ### No handover for a fault's queue
 
 In that same run a pause left one controller with all the shards, and a steady queue of about a second in its network. That passed for a slow path, so it handed its shards on 2.5 s later. Each handover waited in the same queue with its shard stopped, for 0.6 to 4.5 s, and the queue went along.
-A delay within 12 s of a voter's being down now counts as one that comes and goes. The gain at full size is not measured. This and the standbys' rest are only in [a patch](unlanded/quiet-when-swamped.md).
+A delay within 12 s of a voter's being down now counts as one that comes and goes. The gain at full size is not measured.
 
 ## What lost
 

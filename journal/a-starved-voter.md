@@ -14,7 +14,7 @@ The simulator could not make one loop slow, so no test had a replica that was fa
 | Defer to a better candidate for 300 ms | Both stood, in every term, once a message took longer than that. | One whose vote is needed is given 10 s. If it could vote, it could also stand. |
 | A voter may stand 100 ms after its vote | It stood against the candidate that its vote was about to elect. | It yields while that candidate still says that it can stand. |
 | Resign after 1 s without an answer | Each new leader resigned before the first answer came. | A follower with a pulse is given 10 s. |
-| Replace a link after 2 s of silence | That lost the votes on it, and the new handshake was slower still. The peer's earned patience went with the pulse's link. | A peer whose pulse keeps stalling is given 10 s, and keeps what it has earned. At first any peer with a pulse was, and links that a firewall had silenced then cost 10.4 s. That mend is only in [a patch](unlanded/quiet-when-swamped.md). |
+| Replace a link after 2 s of silence | That lost the votes on it, and the new handshake was slower still. The peer's earned patience went with the pulse's link. | A peer whose pulse keeps stalling is given 10 s, and keeps what it has earned. At first any peer with a pulse was, and links that a firewall had silenced then cost 10.4 s. |
 | The first in the directory's order wins a tie | The starved one led. | One whose loop has just stood still for 200 ms loses ties. |
 
 ## Measured

@@ -2,7 +2,7 @@
 
 **Problem.** Five million viewers on six controllers rode both bursts of `national-event`, and then lost a data centre. Nothing was stored for the remaining 125 s, and 1.75 million requests were refused. With nothing to store, each survivor took 40,000 to 65,000 packets a second, against 22,000 to 30,000 in calm. The controllers' own messages waited in the same queues.
 
-**It is not mended, and the changes below are only [a patch](unlanded/quiet-when-swamped.md).** With it agents send much less in that state, and a fleet that has room recovers a little sooner. One that is near its survivors' limit still stays down.
+**The changes below did not end it.** With them agents send much less in that state, and a fleet that has room recovers a little sooner. One that is near its survivors' limit still stays down.
 
 ## What fed it
 
@@ -43,7 +43,7 @@ The question was whether that ends the collapse. Synthetic sites with standbys r
 - **In the last run packets were not the limit.** The survivors were in touch, had leaders and passed only 30,000 to 50,000 packets a second, yet committed nothing. So something between them does not recover by itself. We have not looked at their links.
 - The suspects are three. Relayed appends share a link with the log, and may hold its answers up. A leader that has had no answer for 1 to 5 s forgets how far its follower had come, and sends its entries again. And [a leader no longer resigns](a-starved-voter.md) while that follower has a pulse, so such a state lasts longer.
 
-## What was run
+## A longer path is no queue
 
-Before resting standbys were merged in, these changes passed the agent's 980 tests, 125 of the lab's simulated tests (without `SimulationTest`), and the tests of peers' links and slow controllers. The merge was only compiled and played on the machines above. None of it has been linted.
-`SwampedControllersTest` got its fixed bound after its last run, and the new case of `PeerLinksTest` was not seen failing. No real agent has met these rules on real processes.
+The first version kept a silent link for as long as answers came late. A tester moved a real site to an uplink that was 300 ms longer, and whose NAT knew none of its connections. The agent kept its dead links, and refused every request as cut off for 45 s.
+A link now has its usual 3 s and four of those late round trips.

@@ -408,7 +408,7 @@ In the burst the mean controller computed for 3.3 cores, was in the kernel for 2
 1. **The evening's p99 is now eight times the limit,** from 19 to 70 times. The four seconds after the cut set it: the first had a median of 0.6 s, while the bare probe took 30 / 342 ms.
 2. **`restarts` is worse than in the run before, and the tunnels were not full.** Medians of 1 to 5 s lasted until about 12 s after a restarted controller listened. One run on noisier hosts cannot say which change did that.
 
-The samples show two causes. One controller led every shard after each fault, and 30,000 questions a second then filled its datagrams' thread, since standbys no longer rested. And leaders passed shards on 32 times for a queue that the fault had brought. [A patch](unlanded/quiet-when-swamped.md) has mends for both, which no full-size run has tried.
+The samples show two causes. One controller led every shard after each fault, and 30,000 questions a second then filled its datagrams' thread, since standbys no longer rested. And leaders passed shards on 32 times for a queue that the fault had brought. [Both have mends](a-records-way.md#a-standby-rests), which came after that run.
 
 ## What stands in the way now
 

@@ -6,12 +6,16 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
@@ -50,7 +54,7 @@ class SwampedControllersTest {
         world.network().tapLinks((from, to, frame) -> count(from, to, 2, noteLinks(from, to, frame)));
         for (int step = 1; step <= 10; step++) {
             long roundTripMs = queueMs * step / 10;
-            world.after(Duration.ofMillis(SWAMPED_FROM_MS + 300 * step), () -> setRoundTrips(roundTripMs));
+            world.after(Duration.ofMillis(SWAMPED_FROM_MS + 300L * step), () -> setRoundTrips(roundTripMs));
         }
         world.after(Duration.ofMillis(SWAMPED_FROM_MS + 1_000), () -> {
             List<Machine> controllers = named("controller.*");
@@ -68,6 +72,32 @@ class SwampedControllersTest {
         assertThat(pairs).as("each agent, with its shard's replicas").hasSize(4 * 3);
     }
 
+    /** As when a site falls back on a slower uplink, whose NAT knows none of its connections. */
+    @Test
+    void aLongerPathIsNoExcuseForADeadLink() {
+        Simulation simulation = new Simulation(Plot.of(1, FLEET), HistoryStore.inMemory());
+        world = simulation.world();
+        Map<Set<Machine>, Long> replacedMs = new HashMap<>();
+        world.after(Duration.ofMillis(SWAMPED_FROM_MS), () -> {
+            setRoundTrips(310);
+            world.network().tapLinks((from, to, frame) -> {
+                if (isBetween(to, from) && parse(frame).hasTopology()) {
+                    replacedMs.putIfAbsent(Set.of(from, to), world.nowMs() - SWAMPED_FROM_MS);
+                }
+                boolean dead =
+                        (isBetween(from, to) || isBetween(to, from)) && !replacedMs.containsKey(Set.of(from, to));
+                return dead ? null : frame;
+            });
+        });
+
+        assertThat(simulation.run().problems()).isEmpty();
+
+        assertThat(replacedMs.values())
+                .as("by the agents, since no controller's close would reach them")
+                .filteredOn(ms -> ms < SiteProtocol.DEAD_LINK_MS)
+                .hasSizeGreaterThanOrEqualTo(4 * 3);
+    }
+
     private byte[] count(Machine from, Machine to, int weight, byte[] bytes) {
         if (isBetween(from, to) || isBetween(to, from)) {
             packets.add("swamped", endsWithin(SWAMPED_UNTIL_MS, COUNTED_MS) ? weight : 0);
@@ -78,14 +108,14 @@ class SwampedControllersTest {
     private byte[] noteLinks(Machine from, Machine to, byte[] frame) {
         if (isBetween(to, from) && endsWithin(SWAMPED_UNTIL_MS, SWAMPED_UNTIL_MS - SWAMPED_FROM_MS)) {
             pairs.add(from.name() + " " + to.name());
-            packets.add("new links", bringsKeys(frame) ? 1 : 0);
+            packets.add("new links", parse(frame).hasDatagramKeys() ? 1 : 0);
         }
         return frame;
     }
 
-    private static boolean bringsKeys(byte[] frame) {
+    private static ControllerFrame parse(byte[] frame) {
         try {
-            return ControllerFrame.parseFrom(frame).hasDatagramKeys();
+            return ControllerFrame.parseFrom(frame);
         } catch (InvalidProtocolBufferException e) {
             throw new AssertionError(e);
         }
