@@ -114,6 +114,16 @@ final class ControllerEchoes {
         return untilMs - Math.max(fromMs, unansweredSinceMs) > roundTrips.usualMs() + STALL_MS;
     }
 
+    /** Whether it has neither been asked nor heard for so long. */
+    boolean isQuietFor(long spanMs, long nowMs) {
+        return nowMs - Math.max(askedMs, heardMs) >= spanMs;
+    }
+
+    /** By its newest answer, or by the one that it owes. */
+    boolean isSlowerThan(ControllerEchoes other, long nowMs) {
+        return Math.max(roundTrips.newestMs(), nowMs - unansweredSinceMs) > other.roundTrips.newestMs();
+    }
+
     /** Whether it owes an answer, and has not been asked since this time. */
     boolean isOwedSinceBefore(long atMs) {
         return unansweredSinceMs != NEVER && askedMs < atMs;

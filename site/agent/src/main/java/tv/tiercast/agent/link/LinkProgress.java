@@ -73,9 +73,12 @@ final class LinkProgress {
 
     /** Whether to ask on the link itself, which shows if it moves: often when it begins to lag, and seldom while it is idle. */
     boolean isQuestionDue(boolean owesCatalog, long patienceMs, long nowMs) {
-        boolean lags = owesCatalog || overtaken || nowMs - behindSinceMs > patienceMs || lagMs(nowMs) > patienceMs;
+        boolean awaitsBacklog = owesCatalog || overtaken;
+        boolean lags = awaitsBacklog || nowMs - behindSinceMs > patienceMs || lagMs(nowMs) > patienceMs;
         lagsSinceMs = lags ? Math.min(lagsSinceMs, nowMs) : NEVER;
-        return nowMs >= (lags ? laggingAskAtMs : idleAskAtMs);
+        // An unread question is a lag too, so on a slow link each would draw the next for ever.
+        boolean answered = unansweredSinceMs == NEVER && hasRead(askedMs);
+        return nowMs >= (lags && (awaitsBacklog || answered) ? laggingAskAtMs : idleAskAtMs);
     }
 
     /** Whether the newest answer came ahead of frames that the controller has for us. */

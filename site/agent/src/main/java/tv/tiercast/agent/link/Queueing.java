@@ -11,6 +11,9 @@ final class Queueing {
     /** A round trip that is this much over twice the shortest has been spent in a queue. */
     private static final long QUEUED_MS = 250;
 
+    /** One that is this much over the shortest shows that a queue has begun. */
+    private static final long BEGUN_MS = 20;
+
     /** A path that has become longer for good is taken for that after one or two of these. */
     private static final long SHORTEST_KEPT_MS = 60_000;
 
@@ -49,6 +52,11 @@ final class Queueing {
             lateRounds++;
             roundEndedMs = nowMs;
         }
+    }
+
+    /** Whether the newest answer has waited at all, which is reason enough to ask another controller. */
+    boolean hasQueue() {
+        return newestMs > Math.min(shortestMs, formerShortestMs) + BEGUN_MS;
     }
 
     /** Whether answers have been late for two round trips on end, and still are. */

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import static tv.tiercast.agent.link.ControllerEchoes.LONGEST_GAP_MS;
 import static tv.tiercast.core.link.LinkFilter.HARMLESS_AHEAD_MS;
 
 import com.google.common.collect.Iterables;
@@ -134,7 +135,25 @@ public final class ShardRoute {
                 return replica;
             }
         }
-        return route == null ? null : route.link();
+        return route == null ? null : standInFor(route.link(), nowMs);
+    }
+
+    /**
+     * Any replica's answer renews the lease. So while answers wait in a queue on the way to the leader, one that has none is asked
+     * in its place, and that way only once a second. See journal/one-leader-left.md.
+     */
+    private ControllerLink standInFor(ControllerLink way, long nowMs) {
+        if (way.echoes.queueing.hasQueue() && !way.echoes.isQuietFor(LONGEST_GAP_MS, nowMs)) {
+            for (ControllerLink replica : replicas) {
+                if (replica.isInReach()
+                        && replica.presence(number).getServed()
+                        && !replica.echoes.queueing.hasQueue()
+                        && !replica.echoes.isSlowerThan(way.echoes, nowMs)) {
+                    return replica;
+                }
+            }
+        }
+        return way;
     }
 
     /** Whether the route has fallen silent, and should be reviewed though nothing has come. */
