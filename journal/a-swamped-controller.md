@@ -47,3 +47,5 @@ The question was whether that ends the collapse. Synthetic sites with standbys r
 
 The first version kept a silent link for as long as answers came late. A tester moved a real site to an uplink that was 300 ms longer, and whose NAT knew none of its connections. The agent kept its dead links, and refused every request as cut off for 45 s.
 A link now has its usual 3 s and four of those late round trips.
+
+With 420 ms of queue on a site's own line, all three controllers passed for swamped, and the rarer questions made a link's cut wait up to 0.45 s for its lease, in place of 0.09. Questions are now thinned only once a round trip outlasts the lease.

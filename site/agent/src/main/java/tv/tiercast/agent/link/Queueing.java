@@ -3,6 +3,8 @@ package tv.tiercast.agent.link;
 import static tv.tiercast.agent.link.ControllerEchoes.LONGEST_GAP_MS;
 import static tv.tiercast.agent.link.ControllerEchoes.NEVER;
 
+import tv.tiercast.protocol.SiteProtocol;
+
 /**
  * Whether what a lane sends to one controller waits in a long queue. All that mends a loss then makes things worse: copies, more
  * questions, new links. The controllers' own messages wait in that queue too, so it would never end. See journal/a-swamped-controller.md.
@@ -66,8 +68,8 @@ final class Queueing {
         return nowMs - lateAnswerMs < FORGET_MS ? GRACE_ROUND_TRIPS * lateMs : 0;
     }
 
-    /** The least gap between two questions. */
+    /** The least gap between two questions. There is none while an answer can still bring a lease, for which a cut may wait. */
     long questionGapMs(long nowMs) {
-        return isSwamped(nowMs) ? Math.min(LONGEST_GAP_MS, newestMs * 3 / 2) : 0;
+        return isSwamped(nowMs) && newestMs >= SiteProtocol.LEASE_MS ? Math.min(LONGEST_GAP_MS, newestMs * 3 / 2) : 0;
     }
 }
