@@ -9,8 +9,8 @@
 | Remedy for a loss | In a queue | Now |
 |---|---|---|
 | After 3 s unserved, dial every controller, in case the shard has moved | Each had 12,000 callers in place of 6,000. | After a minute, if a replica answers. |
-| Replace a link that has not answered in 3 s | Every link was replaced, again and again. | Not while that controller's answers come late. |
-| Dial again within a second, and give up after one | No dial could succeed, and each cost several packets. | Once in 15 s, if it is swamped. |
+| Replace a link that has not answered in 3 s | Every link was replaced, again and again. | It gets four late round trips more. |
+| Dial again within a second, and give up after one | No dial could succeed, and each cost several packets. | As before. Once in 15 s was [taken out again](#a-longer-path-is-no-queue). |
 | Copy late datagrams to the link, and ask on a link that lags | Most of the packets. | No copies, and one question in 4 s. |
 | Ask five times a second while a replica answers | That went on with no leader. | About once a second. |
 
@@ -49,3 +49,6 @@ The first version kept a silent link for as long as answers came late. A tester 
 A link now has its usual 3 s and four of those late round trips.
 
 With 420 ms of queue on a site's own line, all three controllers passed for swamped, and the rarer questions made a link's cut wait up to 0.45 s for its lease, in place of 0.09. Questions are now thinned only once a round trip outlasts the lease.
+
+A swamped controller was also dialled only once in 15 s. Behind 300 ms of queue on a site's own line, one second of failed dials then cut that site off for 17 s. The rule is gone, since few links are replaced in a swamp any more, and a caller's patience doubles anyway.
+[The tester](testers/swamped-controllers.md) found all three before they were released.

@@ -15,8 +15,6 @@ public final class Redialer {
     private static final Logger LOG = LoggerFactory.getLogger(Redialer.class);
     private static final long FIRST_RETRY_MS = 20;
     private static final long LONGEST_PATIENCE_MS = 8 * LinkHandler.HANDSHAKE_MS;
-    private static final long SWAMPED_GAP_MS = 15_000;
-
     /** Time for the peer to learn that the new link has taken the old one's place. */
     private static final long OVERLAP_MS = 2_000;
 
@@ -32,11 +30,6 @@ public final class Redialer {
 
         /** Whether another link shows it to be in reach. Silence then means that it is behind, which a new link makes worse. */
         default boolean isInReach() {
-            return false;
-        }
-
-        /** Whether it has more to do than it can, so that it is to be dialled only rarely. */
-        default boolean isSwamped() {
             return false;
         }
     }
@@ -60,7 +53,6 @@ public final class Redialer {
     private final RecentLines failures = new RecentLines();
     private long retryMs = FIRST_RETRY_MS;
     private long patienceMs = LinkHandler.HANDSHAKE_MS;
-    private long dialledMs;
     private int silentChecks;
     private boolean dialling = true;
     private boolean closed;
@@ -100,16 +92,7 @@ public final class Redialer {
 
     private void dial() {
         if (!closed) {
-            dialledMs = loop.nowMs();
             network.dial(address, loop, new Attempt());
-        }
-    }
-
-    private void dialUnlessSwamped() {
-        if (!closed && advice.isSwamped() && loop.nowMs() - dialledMs < SWAMPED_GAP_MS) {
-            retry();
-        } else {
-            dial();
         }
     }
 
@@ -124,7 +107,7 @@ public final class Redialer {
         dialling = true;
         BackOff waits = advice.backOff();
         retryMs = Math.min(waits.longestMs, retryMs);
-        loop.schedule(Jitter.shorten(retryMs, waits.jitter, loop.nowNanos()), MILLISECONDS, this::dialUnlessSwamped);
+        loop.schedule(Jitter.shorten(retryMs, waits.jitter, loop.nowNanos()), MILLISECONDS, this::dial);
         retryMs = Math.max(waits.firstMs, 2 * retryMs);
     }
 

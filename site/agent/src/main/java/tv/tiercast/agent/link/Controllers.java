@@ -399,16 +399,6 @@ public final class Controllers {
                             public BackOff backOff() {
                                 return listener.onlyStandsBy() ? STANDBYS_REDIALS : OWNERS_REDIALS;
                             }
-
-                            @Override
-                            public boolean isInReach() {
-                                return link.echoes.queueing.isBehind(clock.nowMs());
-                            }
-
-                            @Override
-                            public boolean isSwamped() {
-                                return link.echoes.queueing.isSwamped(clock.nowMs());
-                            }
                         },
                         network.paced(link)));
         return link;
