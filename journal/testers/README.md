@@ -3,3 +3,5 @@
 Each file is one tester's report as that model wrote it, with its paths. Their scripts are not kept here. Every find has its own file in [bugs](../bugs/README.md), which says what became of it, so read these for what was covered, for their judgement of changed tests, and for the leads that nobody followed.
 
 [congestion-and-leaves](congestion-and-leaves.md) tried the inferred reading and the upstream IGMP host on real packets.
+
+[swamped-controllers](swamped-controllers.md) tried the agents' back-off and resting standbys behind a slow line.
