@@ -44,3 +44,6 @@ A held-down viewer is at its goal, so it had no claim to keep, and surveys that 
 A survey now says if the reports that it must leave out show room for more, and the planner then gives that viewer the claim of a silent one. `SlowLogClaimsTest` failed until both halves were in place. Screens on shared lines and paced viewers get no such claim.
 
 **Left.** While stores take over about 3 s, raises come too late for the hold plus 2 s, whatever the site does. At 5 million viewers, each of the 2,190 findings that were kept was such a wait, at a site whose shard or agent stood still.
+
+**The mend had a bug,** which 10 of 10,000 fresh seeds found (41000338 is one). If such a viewer changed channel in the very record that made its site tight, the planner looked up the claim of a seat that had no slot in the ledger, and the site started afresh.
+A request marks its own seat, so that one is now passed by. `ClaimsTest` has the case.

@@ -71,6 +71,19 @@ class ClaimsTest {
         assertThat(site.kbps(2)).isEqualTo(1_500);
     }
 
+    /** The change makes the site tight, so all viewers are marked from a draft in which this one has left its seat. */
+    @Test
+    void aViewerWhoseReportsWaitForASlowLogMayChangeChannelIntoAShortage() {
+        TestSite site = new TestSite(LINEUP, 20_000);
+        site.join(1, 1, PREMIUM, 400);
+        site.report(1, LinkState.wantingMore(LinkState.NONE));
+        site.run(500);
+
+        site.settle(Work.of(List.of(site.request(1, 2, "tv", PREMIUM, LinkState.of(7_800, 0)))));
+
+        assertThat(site.kbps(1)).isEqualTo(4_500);
+    }
+
     @Test
     void requestsThatComeTogetherAreJudgedOneAtATime() {
         TestSite site = new TestSite(LINEUP, 1200);

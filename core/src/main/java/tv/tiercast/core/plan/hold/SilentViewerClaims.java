@@ -120,10 +120,10 @@ public final class SilentViewerClaims {
         return ladder == null || !seat.isAtGoal(ladder);
     }
 
-    /** Whether a link without limit would give it more. */
+    /** Whether a link without limit would give it more. A seat without a slot is a request's, which marks it itself. */
     private static boolean isShort(Draft draft, Seat seat) {
         Ladder ladder = draft.lineup.ladder(seat.channel);
-        if (ladder == null) {
+        if (ladder == null || seat.slot() == Ledger.NONE) {
             return false;
         }
         draft.classify(seat, ladder);
