@@ -47,3 +47,8 @@ A survey now says if the reports that it must leave out show room for more, and 
 
 **The mend had a bug,** which 10 of 10,000 fresh seeds found (41000338 is one). If such a viewer changed channel in the very record that made its site tight, the planner looked up the claim of a seat that had no slot in the ledger, and the site started afresh.
 A request marks its own seat, so that one is now passed by. `ClaimsTest` has the case.
+
+## A budget that cut nothing let a lowering through
+
+One case of `OverloadedControllersTest` had passed only by its seed. A record that has a budget skipped all of the above, since a cut must not wait. So any new revision, even a withdrawal, carried along the joins and raises that were waiting, and with them the lowering.
+A budget that the table already fits is now planned alone. A real cut behind a slow log can still lower a viewer past an open group.

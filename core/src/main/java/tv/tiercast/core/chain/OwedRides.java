@@ -18,6 +18,7 @@ import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.link.SecondLook;
 import tv.tiercast.core.plan.Work;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -83,9 +84,14 @@ final class OwedRides {
             record = measured.get();
             passed = passedIn(record, before);
         }
-        // A budget waits for nothing, and must not expire.
-        if (record == null || passed.isEmpty() || work.budget() != null) {
+        if (record == null || passed.isEmpty()) {
             return record;
+        }
+        Budget budget = work.budget();
+        if (budget != null) {
+            // It waits for nothing, and must not expire. If it cuts nothing, it goes alone, so that the rest can wait.
+            SiteRecord.Builder alone = before.fits(budget) ? blind.apply(Work.of(budget)) : null;
+            return alone != null && passedIn(alone, before).isEmpty() ? alone : record;
         }
         if (world.surveyAheadMs() > LinkFilter.HARMLESS_AHEAD_MS) {
             return avoid(blind.apply(work), work, before, blind);

@@ -157,6 +157,22 @@ class OwedRidesTest {
         assertThatItRides(2_000);
     }
 
+    @Test
+    void aBudgetThatCutsNothingDoesNotEndThatWait() {
+        widenTheRidersLink();
+        rig.controllers.announcedCommitMs = 5_000;
+        rig.controllers.announce();
+        rig.run(3_000);
+        newcomer.ask(6);
+        rig.run(100);
+
+        rig.controllers.declare(RAISED_KBPS + JOIN_KBPS + 101);
+        rig.run(500);
+        storeIn(0);
+
+        assertThatItRides(2_000);
+    }
+
     private void widenTheRidersLink() {
         rider.bandwidthKbps = WIDE_KBPS;
         rig.run(6_000);
