@@ -417,3 +417,8 @@ The samples show two causes. One controller led every shard after each fault, an
 3. **A cut of every link** sends 3,000 large records by TCP, which fill the controllers' tunnels for a second. On a site machine, 50 sites' cuts take [48 to 80 ms](less-work-in-a-storm.md) at p99 even on a quiet host.
 4. **A burst's median is five times the limit,** and a calm one's twice. With quick synthetic sites the controllers hold a record for only 9 ms of a burst, so most of that is the site machines' own work.
 5. **A machine that is slow, or loses half its cores to its host,** has 1.7% of the viewers, and so sets the p99 alone. It also raises viewers late while its first audience joins.
+
+## With the log's links mended
+
+11. Does `national-event` now survive the loss of a data centre on six controllers, at an ordinary MTU?
+12. A controller's shards wait for a core for as long as they run. Which priority ends that? Change it every few seconds within one run, so that the hosts' noise falls on all alike.

@@ -52,6 +52,11 @@ public interface Replica {
         return 0;
     }
 
+    /** For a follower: what waits on its link to the leader. Its answers and its votes wait behind that. */
+    default long bytesWaitingForLeader() {
+        return 0;
+    }
+
     /** Viewers are waiting for the leader. For the next moments it is replaced after a shorter silence than usual. */
     default void watchLeaderClosely() {}
 }

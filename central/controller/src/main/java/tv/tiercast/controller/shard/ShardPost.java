@@ -23,6 +23,9 @@ final class ShardPost implements SiteHost {
     /** A replica that has lost its leader still counts on a quorum for so long, since an election takes less. */
     private static final long ELECTION_MS = 750;
 
+    /** Appends that are passed on share a link with the log, which alone can answer them. Past this, their sites must repeat them. */
+    static final long MOST_BYTES_AHEAD_OF_LOG = 256 << 10;
+
     private final Replica replica;
     private final NodeContext node;
     private final Runnable turnEnder;
@@ -108,7 +111,12 @@ final class ShardPost implements SiteHost {
     @Override
     public void tellLeader(PeerMessage.Builder message) {
         int leader = replica.leader();
-        if (leader != Replica.NOBODY && leader != node.id()) {
+        if (leader == Replica.NOBODY || leader == node.id()) {
+            return;
+        }
+        if (message.getPassedOn().hasAppend() && replica.bytesWaitingForLeader() > MOST_BYTES_AHEAD_OF_LOG) {
+            node.counters().count(Counter.MESSAGES_SHED);
+        } else {
             node.counters().count(Counter.MESSAGES_PASSED_ON);
             tell(leader, message);
         }

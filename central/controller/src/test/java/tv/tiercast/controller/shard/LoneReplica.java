@@ -8,7 +8,7 @@ import java.util.function.ObjLongConsumer;
 import tv.tiercast.replication.Replica;
 import tv.tiercast.runtime.Loop;
 
-/** A replica that always leads and stores nothing, on a loop whose time passes only when it is told to. */
+/** A replica that leads, unless it is told otherwise, and stores nothing, on a loop whose time passes only when it is told to. */
 final class LoneReplica implements Replica, Loop {
     private record Task(long atNanos, long order, Runnable action) {}
 
@@ -17,6 +17,8 @@ final class LoneReplica implements Replica, Loop {
     private final ObjLongConsumer<ByteString> applier;
     private final int shard;
     boolean ready = true;
+    int leader;
+    long bytesWaitingForLeader;
     private long nowNanos;
     private long order;
     private long index;
@@ -83,7 +85,12 @@ final class LoneReplica implements Replica, Loop {
 
     @Override
     public int leader() {
-        return 0;
+        return leader;
+    }
+
+    @Override
+    public long bytesWaitingForLeader() {
+        return bytesWaitingForLeader;
     }
 
     @Override

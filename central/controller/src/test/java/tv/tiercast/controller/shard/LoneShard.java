@@ -36,6 +36,8 @@ final class LoneShard implements ShardStateMachine.Watcher {
     private final Queue<ByteString> open = new ArrayDeque<>();
 
     final List<ShardEntry> entries = new ArrayList<>();
+    final List<PeerMessage> sentToPeers = new ArrayList<>();
+    final NodeContext node;
     final ShardStateMachine shard;
     private long index;
 
@@ -52,8 +54,8 @@ final class LoneShard implements ShardStateMachine.Watcher {
         ClusterView fleet = new ClusterView(
                 new Directory(1, List.of(), List.of(), List.of(), here, List.of(here), 1, settings), null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
-        NodeContext node = new NodeContext(
-                0, () -> fleet, (to, number, message) -> {}, clock, () -> 0, counters, Chronicler.NONE, Runnable::run);
+        node = new NodeContext(
+                0, () -> fleet, (to, number, message) -> sentToPeers.add(message), clock, () -> 0, counters, Chronicler.NONE, Runnable::run);
         QueryHandler echo = (view, query) -> query;
         shard = new ShardStateMachine(replica, node, new CommitRounds(), echo, this);
     }

@@ -157,6 +157,11 @@ public final class ShardReplica implements Replica {
     }
 
     @Override
+    public long bytesWaitingForLeader() {
+        return shard.host.queuedBytes(leader(), shard.number);
+    }
+
+    @Override
     public void watchLeaderClosely() {
         shard.host.watchPeersClosely();
     }

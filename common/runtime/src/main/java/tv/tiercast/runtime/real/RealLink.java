@@ -50,7 +50,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     private static final int LEAST_READ_BYTES = 4 << 10;
     private static final int MOST_READ_BYTES = 64 << 10;
 
-    private final Channel channel;
+    final Channel channel;
     private final SslHandler tls;
     private volatile RealLoop loop;
     private volatile LinkHandler handler;
@@ -250,6 +250,9 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
             String objection = guard.admit(this, own, shown, Instant.now());
             if (objection != null) {
                 throw new ProtocolException(objection);
+            }
+            if (own.role() == Identity.Role.CONTROLLER && shown.role() == Identity.Role.CONTROLLER) {
+                Transport.carryTheLog(channel);
             }
             send(PREFACE);
         }

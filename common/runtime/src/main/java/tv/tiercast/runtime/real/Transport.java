@@ -1,5 +1,6 @@
 package tv.tiercast.runtime.real;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -21,10 +23,12 @@ import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import tv.tiercast.runtime.DatagramSieve;
 import tv.tiercast.runtime.Network;
 
@@ -49,7 +53,28 @@ public final class Transport {
     /** With its headers, it fits the least MTU that IPv6 allows, and so any tunnel. */
     private static final int SMALL_SEGMENT_BYTES = 1_220;
 
+    /** Every Linux has it, and lets any user choose it. */
+    private static final String LOSS_BASED = "reno";
+
+    static final RawUnixChannelOption CONGESTION_CONTROL =
+            new RawUnixChannelOption("TCP_CONGESTION", 6, 13, LOSS_BASED.length());
+
+    /** More than this waits in the link's own queue, where its sender can see it. The kernel would hide megabytes. */
+    static final long MOST_UNSENT_BYTES = 128 << 10;
+
     private Transport() {}
+
+    /**
+     * For a link between controllers, which shares its way with the datagrams of thousands of sites. BBR, which some systems use by
+     * default, takes their queue for its own and gives way, so the log stalls just when it is needed. See
+     * journal/the-logs-links.md.
+     */
+    static void carryTheLog(Channel link) {
+        if (EPOLL) {
+            link.config().setOption(CONGESTION_CONTROL, ByteBuffer.wrap(LOSS_BASED.getBytes(US_ASCII)));
+            link.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MOST_UNSENT_BYTES);
+        }
+    }
 
     /**
      * A path may start to drop large packets in silence, as after a failover to a tunnel, and Linux does not probe for that by

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +71,18 @@ class RealPlatformTest {
         assertThat(server.next()).isEqualTo("last");
         client.link.close();
         assertThat(server.next()).isEqualTo("closed");
+    }
+
+    @Test
+    void aLinkBetweenControllersGivesWayOnlyToLossAndShowsItsBacklog() throws Exception {
+        assumeTrue(Transport.EPOLL);
+        Pki pki = Pki.create(folder);
+        connect(node(pki, Identity.Role.CONTROLLER, "controller-0", "all"), node(pki, Identity.Role.CONTROLLER, "controller-1", "all"));
+
+        ChannelConfig socket = ((RealLink) client.link).channel.config();
+
+        assertThat(UTF_8.decode(socket.getOption(Transport.CONGESTION_CONTROL))).hasToString("reno");
+        assertThat(socket.getOption(EpollChannelOption.TCP_NOTSENT_LOWAT)).isEqualTo(Transport.MOST_UNSENT_BYTES);
     }
 
     @Test
@@ -348,7 +363,11 @@ class RealPlatformTest {
     }
 
     private RealPlatform node(Pki pki, String name, String sites) {
-        pki.issue(new Identity(Identity.Role.AGENT, name, SiteSet.parse(sites)), List.of(), 1, folder.resolve(name));
+        return node(pki, Identity.Role.AGENT, name, sites);
+    }
+
+    private RealPlatform node(Pki pki, Identity.Role role, String name, String sites) {
+        pki.issue(new Identity(role, name, SiteSet.parse(sites)), List.of(), 1, folder.resolve(name));
         return keep(RealPlatform.start(Credentials.load(folder.resolve(name))));
     }
 
