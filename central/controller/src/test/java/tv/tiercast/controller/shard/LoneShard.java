@@ -55,7 +55,14 @@ final class LoneShard implements ShardStateMachine.Watcher {
                 new Directory(1, List.of(), List.of(), List.of(), here, List.of(here), 1, settings), null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
         node = new NodeContext(
-                0, () -> fleet, (to, number, message) -> sentToPeers.add(message), clock, () -> 0, counters, Chronicler.NONE, Runnable::run);
+                0,
+                () -> fleet,
+                (to, number, message) -> sentToPeers.add(message),
+                clock,
+                () -> 0,
+                counters,
+                Chronicler.NONE,
+                Runnable::run);
         QueryHandler echo = (view, query) -> query;
         shard = new ShardStateMachine(replica, node, new CommitRounds(), echo, this);
     }

@@ -38,7 +38,9 @@ class ShardPostTest {
         PeerMessage claim = PeerMessage.newBuilder()
                 .setPassedOn(LoneShard.fromSite(1).setClaim(SiteClaim.getDefaultInstance()))
                 .build();
-        PeerMessage cut = PeerMessage.newBuilder().setDeclare(Declare.getDefaultInstance()).build();
+        PeerMessage cut = PeerMessage.newBuilder()
+                .setDeclare(Declare.getDefaultInstance())
+                .build();
         lone.replica.bytesWaitingForLeader = ShardPost.MOST_BYTES_AHEAD_OF_LOG + 1;
 
         post.tellLeader(APPEND.toBuilder());

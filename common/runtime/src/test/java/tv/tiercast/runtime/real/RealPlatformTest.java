@@ -77,11 +77,13 @@ class RealPlatformTest {
     void aLinkBetweenControllersGivesWayOnlyToLossAndShowsItsBacklog() throws Exception {
         assumeTrue(Transport.EPOLL);
         Pki pki = Pki.create(folder);
-        connect(node(pki, Identity.Role.CONTROLLER, "controller-0", "all"), node(pki, Identity.Role.CONTROLLER, "controller-1", "all"));
+        connect(
+                node(pki, Identity.Role.CONTROLLER, "controller-0", "all"),
+                node(pki, Identity.Role.CONTROLLER, "controller-1", "all"));
 
         ChannelConfig socket = ((RealLink) client.link).channel.config();
 
-        assertThat(UTF_8.decode(socket.getOption(Transport.CONGESTION_CONTROL))).hasToString("reno");
+        assertThat(socket.getOption(Transport.CONGESTION_CONTROL)).isEqualTo(UTF_8.encode("reno"));
         assertThat(socket.getOption(EpollChannelOption.TCP_NOTSENT_LOWAT)).isEqualTo(Transport.MOST_UNSENT_BYTES);
     }
 
