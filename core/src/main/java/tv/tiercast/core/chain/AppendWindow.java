@@ -60,9 +60,8 @@ final class AppendWindow {
         sentMs = nowMs;
     }
 
-    /** Returns how many there have been in a row. */
-    int onRepeat() {
-        return ++repeats;
+    void onRepeat() {
+        repeats++;
     }
 
     /** Leaders that change again and again are most likely overloaded. */

@@ -29,9 +29,6 @@ final class Appender {
     /** An append of this size fits a datagram, with its sender's header. */
     static final int POSTED_BYTES = 1_050;
 
-    /** Every so many repeats take the link, in case the path drops only the larger datagrams. */
-    private static final int LINKED_REPEATS_ONE_IN = 3;
-
     private static final long NEVER = Long.MAX_VALUE;
 
     private final SiteWorld world;
@@ -206,7 +203,8 @@ final class Appender {
             window.onNewRoute();
             send(true, false);
         } else if (nowMs >= repeatMs) {
-            send(true, window.onRepeat() % LINKED_REPEATS_ONE_IN == 0);
+            window.onRepeat();
+            send(true, false);
         } else if (lastVersion > sentVersion || nowMs >= reportMs) {
             send(false, false);
         }
