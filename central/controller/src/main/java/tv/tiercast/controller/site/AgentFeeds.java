@@ -98,7 +98,8 @@ final class AgentFeeds {
         if (message.getRelay()) {
             agent.relayUntilMs = host.nowMs() + RELAY_MS;
             if (message.hasAppend()) {
-                agent.relayedSentMs = Math.max(agent.relayedSentMs, message.getAppend().getSentMs());
+                agent.relayedSentMs =
+                        Math.max(agent.relayedSentMs, message.getAppend().getSentMs());
             }
         }
         if (message.hasKeyNote() && owns(agent)) {

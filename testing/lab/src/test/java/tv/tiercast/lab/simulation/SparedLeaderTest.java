@@ -34,8 +34,11 @@ class SparedLeaderTest {
 
     @Test
     void aFollowerIsAskedWhileTheLeadersAnswersQueue() {
-        play(IDLE, 14_000, 24_000, (leader, agent) -> world.network()
-                .setRoundTrip(leader, agent, Duration.ofMillis(60)));
+        play(
+                IDLE,
+                14_000,
+                24_000,
+                (leader, agent) -> world.network().setRoundTrip(leader, agent, Duration.ofMillis(60)));
 
         assertThat(counts.count("questions to the leader")).isBetween(10, 30);
         assertThat(counts.count("questions")).as("the owners keep their leases").isBetween(120, 160);
@@ -45,7 +48,9 @@ class SparedLeaderTest {
     void aQuestionOnASlowLinkDrawsNoFurtherOnes() {
         play(IDLE, 14_000, 24_000, (leader, agent) -> world.network().setKbps(leader, agent, 1));
 
-        assertThat(counts.count("questions on the leader's links")).as("each of four agents, once in 4 s").isBetween(8, 12);
+        assertThat(counts.count("questions on the leader's links"))
+                .as("each of four agents, once in 4 s")
+                .isBetween(8, 12);
     }
 
     @Test
@@ -63,11 +68,13 @@ class SparedLeaderTest {
     private void play(String scenario, long fromMs, long untilMs, BiConsumer<Machine, Machine> trouble) {
         Simulation simulation = new Simulation(Plot.of(1, scenario), HistoryStore.inMemory());
         world = simulation.world();
-        world.after(Duration.ofMillis(TROUBLE_MS), () -> world.machines().stream()
-                .filter(SparedLeaderTest::isLeader)
-                .forEach(leader -> world.machines().stream()
-                        .filter(SparedLeaderTest::isAgent)
-                        .forEach(agent -> trouble.accept(leader, agent))));
+        world.after(
+                Duration.ofMillis(TROUBLE_MS),
+                () -> world.machines().stream()
+                        .filter(SparedLeaderTest::isLeader)
+                        .forEach(leader -> world.machines().stream()
+                                .filter(SparedLeaderTest::isAgent)
+                                .forEach(agent -> trouble.accept(leader, agent))));
         world.after(Duration.ofMillis(fromMs), () -> counting = true);
         world.after(Duration.ofMillis(untilMs), () -> counting = false);
         world.network().tapFrames((from, to, frame) -> count(from, to, frame, false));
