@@ -60,8 +60,9 @@ final class AppendWindow {
         sentMs = nowMs;
     }
 
-    void onRepeat() {
-        repeats++;
+    /** Returns how many there have been in a row. */
+    int onRepeat() {
+        return ++repeats;
     }
 
     /** Leaders that change again and again are most likely overloaded. */

@@ -29,6 +29,9 @@ final class Appender {
     /** An append of this size fits a datagram, with its sender's header. */
     static final int POSTED_BYTES = 1_050;
 
+    /** Every so many repeats take the link, in case the path drops only the larger datagrams. */
+    private static final int LINKED_REPEATS_ONE_IN = 3;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final SiteWorld world;
@@ -203,8 +206,7 @@ final class Appender {
             window.onNewRoute();
             send(true, false);
         } else if (nowMs >= repeatMs) {
-            window.onRepeat();
-            send(true, false);
+            send(true, window.onRepeat() % LINKED_REPEATS_ONE_IN == 0);
         } else if (lastVersion > sentVersion || nowMs >= reportMs) {
             send(false, false);
         }
