@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.SiteProtocol;
@@ -267,17 +268,18 @@ public final class ControllerLink extends BatchedLink<FromSite> {
 
     void ask(boolean onLink, long nowMs) {
         if (isReachable()) {
-            revisions.forEach((site, revision) -> post(
+            AgentFrame.Builder frame = AgentFrame.newBuilder()
+                    .setQuestion(Question.newBuilder()
+                            .setShards(controllers.shardBits())
+                            .setLacksLinks(controllers.lacksLinksFor(this, nowMs))
+                            .setHeardMs(echoes.controllerMs()));
+            // These get no answer of their own, so they go the question's way. A datagram alone would seem lost.
+            Consumer<FromSite> way = onLink ? had -> frame.setProtocol(SiteProtocol.VERSION).addMessages(had) : this::post;
+            revisions.forEach((site, revision) -> way.accept(
                     FromSite.newBuilder().setSite(site).setHadRevision(revision).build()));
             revisions.clear();
             flushPosts();
-            post(
-                    AgentFrame.newBuilder()
-                            .setQuestion(Question.newBuilder()
-                                    .setShards(controllers.shardBits())
-                                    .setLacksLinks(controllers.lacksLinksFor(this, nowMs))
-                                    .setHeardMs(echoes.controllerMs())),
-                    onLink);
+            post(frame, onLink);
             if (!onLink) {
                 echoes.onAsked(nowMs);
             }

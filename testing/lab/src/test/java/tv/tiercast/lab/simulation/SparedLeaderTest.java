@@ -21,10 +21,14 @@ class SparedLeaderTest {
     private static final String FLEET = """
             duration_s: 24
             round_trip_ms: 10
-            sites: {count: 2, viewers: 40, spread: 0}
+            sites: {count: 2, viewers: 20, spread: 0}
             turnover_per_hour: 0
             """;
     private static final String IDLE = FLEET + "zaps_per_hour: 0\n";
+    private static final String FAILOVER = FLEET + """
+            zaps_per_hour: 1800
+            events: [{at_s: 10, do: pause, node: leader-of-site-0, for_s: 1}]
+            """;
     private static final String LEADER = "controller-0";
     private static final long TROUBLE_MS = 12_000;
 
@@ -54,15 +58,20 @@ class SparedLeaderTest {
     }
 
     @Test
-    void aFollowerSendsNoReceiptsOnceItIsNoLongerAskedToRelay() {
-        play(
-                FLEET + "zaps_per_hour: 3600\nevents: [{at_s: 12, do: pause, node: leader-of-site-0, for_s: 1}]",
-                14_000,
-                15_500,
-                (leader, agent) -> {});
+    void aFailoverPutsNoCopiesOnTheLinks() {
+        play(FAILOVER, 5_000, 16_000, (leader, agent) -> {});
 
-        assertThat(counts.count("appends")).isGreaterThan(20);
-        assertThat(counts.count("receipts")).isLessThan(counts.count("appends") * 11 / 10);
+        assertThat(counts.count("relayed appends")).isPositive();
+        assertThat(counts.count("copies")).isZero();
+    }
+
+    @Test
+    void aFollowerSendsOnlyTheReceiptsThatItHasBeenAskedFor() {
+        play(FAILOVER, 5_000, 16_000, (leader, agent) -> {});
+
+        assertThat(counts.count("relayed appends")).isPositive();
+        assertThat(counts.count("receipts") - counts.count("appends"))
+                .isLessThanOrEqualTo(2 * counts.count("relayed appends"));
     }
 
     private void play(String scenario, long fromMs, long untilMs, BiConsumer<Machine, Machine> trouble) {
@@ -88,11 +97,15 @@ class SparedLeaderTest {
                 AgentFrame sent = AgentFrame.parseFrom(frame);
                 int questions = sent.hasQuestion() ? 1 : 0;
                 if (onLink) {
+                    counts.add("copies", sent.getHearsNoDatagrams() ? 1 : 0);
                     counts.add("questions on the leader's links", isLeader(to) ? questions : 0);
                 } else {
                     counts.add("questions", questions);
                     counts.add("questions to the leader", isLeader(to) ? questions : 0);
-                    sent.getMessagesList().stream().filter(FromSite::hasAppend).forEach(each -> counts.add("appends"));
+                    for (FromSite message : sent.getMessagesList()) {
+                        counts.add("appends", message.hasAppend() ? 1 : 0);
+                        counts.add("relayed appends", message.hasAppend() && message.getRelay() ? 1 : 0);
+                    }
                 }
             } else if (counting && !onLink && isController(from) && isAgent(to)) {
                 ControllerFrame.parseFrom(frame).getMessagesList().stream()
