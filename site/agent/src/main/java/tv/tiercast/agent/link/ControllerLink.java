@@ -274,7 +274,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
                             .setLacksLinks(controllers.lacksLinksFor(this, nowMs))
                             .setHeardMs(echoes.controllerMs()));
             // These get no answer of their own, so they go the question's way. A datagram alone would seem lost.
-            Consumer<FromSite> way = onLink ? had -> frame.setProtocol(SiteProtocol.VERSION).addMessages(had) : this::post;
+            Consumer<FromSite> way =
+                    onLink ? had -> frame.setProtocol(SiteProtocol.VERSION).addMessages(had) : this::post;
             revisions.forEach((site, revision) -> way.accept(
                     FromSite.newBuilder().setSite(site).setHadRevision(revision).build()));
             revisions.clear();
