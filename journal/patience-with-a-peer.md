@@ -15,6 +15,12 @@ Reading the code showed that six rules could turn load into a move.
 | A leader is slow | By the median of nine round trips, which stalls raise | By the quickest of five, which shows the path |
 | A shard is handed back | To any quick heir, 3 s later | Not to one that has earned over 500 ms |
 
+Three of these have changed since.
+
+- An operator's cut now [waits for the third-longest silence once](copies-feed-an-overload.md#the-causes), and not four times.
+- A leader [does not resign](a-starved-voter.md) for 10 s while the follower that it needs has a pulse.
+- A delay that [comes and goes](a-quick-restart.md#a-queue-is-not-a-slow-path), or that [follows a peer's fault](a-records-way.md#no-handover-for-a-faults-queue), makes a leader slow only after 12 s.
+
 ## What a peer earns
 
 A peer earns about four times the third-longest silence that it has come back from in the last 15 s. It is also given its longest, if that was under 100 ms.

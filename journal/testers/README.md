@@ -4,4 +4,4 @@ Each file is one tester's report as that model wrote it, with its paths. Their s
 
 [congestion-and-leaves](congestion-and-leaves.md) tried the inferred reading and the upstream IGMP host on real packets.
 
-[swamped-controllers](swamped-controllers.md) tried the agents' back-off and resting standbys behind a slow line.
+[swamped-controllers](swamped-controllers.md) tried the agents' back-off and resting standbys behind a slow line. Its finds were [mended before that change landed](../a-swamped-controller.md#a-longer-path-is-no-queue).
