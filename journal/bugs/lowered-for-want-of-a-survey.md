@@ -52,3 +52,8 @@ A request marks its own seat, so that one is now passed by. `ClaimsTest` has the
 
 One case of `OverloadedControllersTest` had passed only by its seed. A record that has a budget skipped all of the above, since a cut must not wait. So any new revision, even a withdrawal, carried along the joins and raises that were waiting, and with them the lowering.
 A budget that the table already fits is now planned alone. A real cut behind a slow log can still lower a viewer past an open group.
+
+## A new owner passed for a slow one
+
+In `AgentFailoverTest`, with an agent killed in a cut, the longest request took over a second in 3 seeds of 12. A new owner has no reports, which counted as reports that wait to be read. So for its first 2 s, all requests waited for the second report of any viewer that a join would pass.
+That protected little, since a viewer with no report at all was not waited for. A lack of reports now counts from the opening, and the longest request of those 12 seeds takes 0.54 s.

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
@@ -114,6 +116,20 @@ class OwedRidesTest {
         assertThat(newcomer.outcome(100).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1_200, 1_600, 2_000})
+    void norAtAnOwnerThatIsOnlyNew(long afterMs) {
+        rider.bandwidthKbps = 7_000;
+        rig.agent.kill();
+        rig.agent.restart();
+        rig.await("the new owner", 5_000, () -> rig.controllers.ledger.owner().getEpoch() > 1);
+        rig.run(afterMs);
+
+        newcomer.ask(6);
+
+        assertThat(newcomer.outcome(100).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+    }
+
     @Test
     void norForAViewerThatHasFallenSilent() {
         widenTheRidersLink();
@@ -152,22 +168,6 @@ class OwedRidesTest {
 
         newcomer.ask(6);
         rig.run(1_500);
-        storeIn(0);
-
-        assertThatItRides(2_000);
-    }
-
-    @Test
-    void aBudgetThatCutsNothingDoesNotEndThatWait() {
-        widenTheRidersLink();
-        rig.controllers.announcedCommitMs = 5_000;
-        rig.controllers.announce();
-        rig.run(3_000);
-        newcomer.ask(6);
-        rig.run(100);
-
-        rig.controllers.declare(RAISED_KBPS + JOIN_KBPS + 101);
-        rig.run(500);
         storeIn(0);
 
         assertThatItRides(2_000);

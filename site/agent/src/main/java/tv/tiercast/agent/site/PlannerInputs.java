@@ -44,6 +44,7 @@ final class PlannerInputs {
     private long clockId;
     private long surveys;
     private long surveyedMs;
+    private long firstSurveyMs;
     private long partMs;
     private long slowUntilMs;
     private long doubtedUntilMs;
@@ -110,6 +111,7 @@ final class PlannerInputs {
         doubtedUntilMs = isSlow(nowMs) ? nowMs + DOUBTED_FOR_MS : doubtedUntilMs;
         Survey.Builder states = audience.listChanges(toEnd, version, nowMs, aheadMs(nowMs));
         if (surveys++ == 0) {
+            firstSurveyMs = nowMs;
             audience.listAll(states);
         }
         measurements.accept(clockId, states.build());
@@ -133,8 +135,9 @@ final class PlannerInputs {
                 : SecondLook.NOTHING;
     }
 
+    /** A new owner has no reports yet, but none waits to be read either. */
     private boolean isSlow(long nowMs) {
-        return aheadMs(nowMs) > TRUSTED_AHEAD_MS || audience.lacksReports(nowMs);
+        return aheadMs(nowMs) > TRUSTED_AHEAD_MS || (surveys > 0 && audience.lacksReports(firstSurveyMs, nowMs));
     }
 
     Measurements usable(long nowMs) {

@@ -275,8 +275,8 @@ public final class Audience {
     }
 
     /** Whether the site's reports as a whole are late, or wait to be read. */
-    public boolean lacksReports(long nowMs) {
-        return reception.lacksReports(nowMs);
+    public boolean lacksReports(long sinceMs, long nowMs) {
+        return reception.lacksReports(sinceMs, nowMs);
     }
 
     public SecondLook lookAgain(long viewer, long nowMs, long aheadMs) {

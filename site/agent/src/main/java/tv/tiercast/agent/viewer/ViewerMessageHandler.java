@@ -353,9 +353,9 @@ public final class ViewerMessageHandler {
         }
     }
 
-    /** Whether none of the site's viewers has been heard to report on time. */
-    boolean lacksReports(long nowMs) {
-        return nowMs - newestReportMs > ClockSync.LATE_MS + UNREAD_MS;
+    /** Whether none of the site's viewers has been heard to report on time, counting from no earlier than {@code sinceMs}. */
+    boolean lacksReports(long sinceMs, long nowMs) {
+        return nowMs - Math.max(newestReportMs, sinceMs) > ClockSync.LATE_MS + UNREAD_MS;
     }
 
     /** Whether the viewer lacks recent reports by its own doing, and not because they wait to be read. */
