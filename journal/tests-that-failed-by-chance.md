@@ -30,8 +30,19 @@ These limits count real time, and were missed with one and a half or two jobs to
 | `hosts/fleet` | It reached the runner's limit of 720 s, twice, in its last steps. | 400 to 460 s |
 | `OutsideCheckIT` | It is spoiled, which CI counts as a failure, once a site lacks a core for half the run. | 22% and 40% on eight cores. CI gives it 14. |
 
-`EnrolmentIT`'s refusals as cut off did not come back, and remain untraced. The short independent check had at least twice the cases that it needs, except where their number is fixed by its plan.
-`WebPlayersTest.aResponseTellsItsViewer` failed once on a shared core, and is not traced. Its first viewer's reports may have earned a raise that no later call fetched.
+The short independent check had at least twice the cases that it needs, except where their number is fixed by its plan.
 The script of starved controllers, which must show its bug, had 13 and 31 findings.
 
 **`nice` does not protect a CI run** from work in other sessions of the same machine, since Linux shares cores out by session first.
+
+## A second pass
+
+| Failure | Seen | Cause | Change |
+|---|---|---|---|
+| `RealLoopTest`: the loop spun for up to 0.96 s | In 6 of 50 runs of a copy, on crowded cores | The JVM's own spin. A signal to the spinning thread found it twice in `handle_wrong_method`, which it calls over and over while the thread that it has interrupted is discarding compiled code. In a node, [the governor](real-time-and-spinning.md) ends that. The test has none, since it judges the queue. | The same test, with the same limit, runs in a JVM that compiles nothing. It still fails with Netty's queue. |
+| `WebPlayersTest.aResponseTellsItsViewer`: the first viewer was untold | In 3 of 61 runs with added pauses, on crowded cores | The test cut the budget once a new catalog was stored. If that was not yet delivered, the site's early cut rightly used the old tiers, and moved both viewers. | It waits for the delivery. |
+| `EnrolmentIT`: the forwarder never heard of a revocation | Once, with a small share of three cores | The test stopped that machine's renewals, and ran two more commands while its certificate ran out. | It revokes first. |
+
+We were wrong about the first two. We blamed the loop's spin on a backlog of tasks, and then on Netty's polling, since Java's stack traces are taken only after such a spin has ended. We blamed the untold viewer on a raise, which that rig never grants.
+
+`EnrolmentIT`'s refusals as cut off did not come back, and remain untraced. Its certificates are so short that an agent replaces all its links at once, but that refuses nobody in `RenewedLinkTest`. A site does refuse, as it must, when all controllers are silent for 650 ms. That fits the one failure, whose controllers also lost touch with each other.

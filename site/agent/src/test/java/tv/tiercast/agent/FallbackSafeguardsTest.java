@@ -148,6 +148,22 @@ class FallbackSafeguardsTest {
         rig.await("the next cut", 100, () -> viewer.assignment.getKbps() == 800);
     }
 
+    @Test
+    void aCutThatOnlyTheStandbyHasIsKeptIfThatDialsTheForwarderFirst() {
+        loseACutAndRestartTheOwnerAfter(500);
+
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
+    }
+
+    @Test
+    void soItShouldBeIfTheOwnerDoes() {
+        loseACutAndRestartTheOwnerAfter(0);
+
+        OpenBug.breaks(
+                "A restarted owner does not wait for a standby that has yet to dial a restarted forwarder.",
+                () -> assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800));
+    }
+
     @ParameterizedTest
     @CsvSource({"false", "true"})
     void aRecordDoesNotReuseTheNumberOfAStandbysFallbackThatTheOwnerNeverHeardOf(boolean restartedBefore) {
@@ -263,6 +279,22 @@ class FallbackSafeguardsTest {
 
     private SimNetwork.Partition isolateTheOwner() {
         return rig.world.network().partition(List.of(rig.agent), List.of(rig.forwarder, rig.homes));
+    }
+
+    private void loseACutAndRestartTheOwnerAfter(long ms) {
+        rig.startStandby("standby", Address.loopback(7501));
+        rig.run(5_000);
+        controllers.settlesRequests = false;
+        rig.setCapacity(1_000);
+        rig.run(20);
+        viewer.reporting = false;
+        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
+
+        loseTheForwardersDiskAnd(rig.agent);
+        rig.run(ms);
+        controllers.settlesRequests = true;
+        rig.agent.restart();
+        rig.run(10_000);
     }
 
     private void loseTheForwardersDiskAnd(Machine agent) {

@@ -36,6 +36,26 @@ class RenewedLinkTest extends SiteThatPlans {
         assertThat(controllers.owner().getEpoch()).isOne();
     }
 
+    /** So it goes when the old certificate has less than a minute left. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 200})
+    void noRequestIsRefusedWhenAllLinksAreReplacedAtOnce(int roundTripMs) {
+        rig.world.network().setRoundTrip(rig.agent, rig.cluster, Duration.ofMillis(roundTripMs));
+        rig.run(5_000);
+        for (int link = 0; link < 5; link++) {
+            rig.agent.renewCertificate(); // each has a sweep of its own
+        }
+
+        List<Player> crowd = LongStream.range(10, 1_010).mapToObj(rig::player).toList();
+        for (Player next : crowd) {
+            next.ask(5);
+            rig.run(3);
+        }
+        rig.run(3_000);
+
+        assertThat(crowd).allSatisfy(player -> assertThat(player.settled.getOutcome()).isEqualTo(ADMITTED));
+    }
+
     @Test
     void bothAgentsStillHearTheForwarderAndItThem() {
         rig.agent.renewCertificate();

@@ -268,7 +268,9 @@ class WebPlayersTest extends WebPlayerRig {
         ticket = site.ticket(2);
         settled("/v1/tune", "{'channel': 6, 'device': 'tv'}");
         site.script(ScriptedControllers::withdrawLowTiers);
-        site.await(cluster -> cluster.ledger.configVersion() == cluster.network.getVersion());
+        // Until that is delivered, a cut lowers both viewers to the withdrawn tiers.
+        site.await(cluster -> cluster.ledger.configVersion() == cluster.network.getVersion()
+                && cluster.keeper.tail().isEmpty());
         site.script(cluster -> cluster.declare(ScriptedControllers.JOIN_KBPS));
 
         site.await(cluster -> {

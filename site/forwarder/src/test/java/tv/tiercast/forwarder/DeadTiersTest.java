@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.testing.OpenBug;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -389,6 +390,22 @@ class DeadTiersTest {
         run(2_000);
 
         assertThat(dead()).isEmpty();
+    }
+
+    @Test
+    void aViewerThatGaveWayToATrialShouldNotDependOnTheForwarderForItsReturn() {
+        fillTheSite();
+        device.deadChannel = 7;
+        run(5_500);
+        commit(5_300, place(1, 7, 2_500), place(2, 8, 2_500));
+        run(1_500);
+        assertThat(device.gets("p2")).containsExactly(2_500);
+        rig.forwarder.kill();
+        run(10_000);
+
+        OpenBug.breaks(
+                "Only the forwarder ends a trial, and the switch keeps what it last had.",
+                () -> assertThat(device.gets("p2")).containsExactly(4_500));
     }
 
     /** With 7,000 the site has room to hear the second tier, and with 5,300 it must ask the planner for that too. */

@@ -146,6 +146,34 @@ class FlowNotesTest extends MulticastPlaneRig {
     }
 
     @Test
+    void soShouldALenderThatOnlyABoxWatches() {
+        play(0, place(2, 1, 4_500, REQUESTED), place(1, 2, 800, REQUESTED));
+        commit(5_300);
+        device.deadChannel = 1;
+        rig.world.runUntil("the borrower", ofSeconds(20), () -> device.reported.contains(flow(1, 800)));
+        device.reported.clear();
+        restartAndWait();
+
+        assertThat(device.reported).contains(flow(2, 800));
+        OpenBug.breaks(
+                "A relayed group has no entry that shows it to be awaited.",
+                () -> assertThat(device.reported).contains(flow(1, 4_500)));
+    }
+
+    @Test
+    void aGroupThatACutHasLeftShouldStayLeftWithoutNotes() {
+        play(0, place(1, 1, 4_500, REQUESTED));
+        commit(800, place(1, 1, 800, BUDGET));
+        rig.forwarder.kill();
+        device.notes.clear();
+        restartAndWait();
+
+        OpenBug.breaks(
+                "Without the notes, a draining group's entry looks like any other.",
+                () -> assertThat(device.loadKbps()).isLessThanOrEqualTo(800));
+    }
+
+    @Test
     void notesThatAreFlushedWhileNoAgentComesAreWrittenAgain() {
         play(0, place(1, 1, 4_500, REQUESTED), place(2, 2, 4_500, REQUESTED));
         commit(5_300, place(1, 1, 800, BUDGET));

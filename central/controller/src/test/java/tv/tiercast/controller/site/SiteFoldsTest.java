@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.testing.OpenBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -90,6 +91,9 @@ class SiteFoldsTest {
                 keeper, SiteImage.newBuilder().setStories(cutShort).build());
 
         assertThat(damaged.tick(Runnable::run, 0, 1)).isNull();
+        OpenBug.breaks(
+                "A quiet site is folded only after five minutes or more, and only a fold finds a flaw.",
+                () -> assertThat(damaged.tick(Runnable::run, 60_000, 1)).isNotNull());
         assertThat(damaged.tick(Runnable::run, 400_000, 1)).isNotNull();
 
         assertThat(damaged.isFlawed()).isTrue();

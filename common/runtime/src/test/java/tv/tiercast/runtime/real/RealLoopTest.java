@@ -1,5 +1,6 @@
 package tv.tiercast.runtime.real;
 
+import tv.tiercast.testing.TestNamespace;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -19,10 +20,20 @@ import tv.tiercast.runtime.Urgency;
 class RealLoopTest {
     private static final int TASKS_IN_A_ROW = 200;
 
-    /** The loop's timer takes the core from the writer at any instruction. Only the loop's own CPU time is judged. */
+    /**
+     * The loop's timer takes the core from the writer at any instruction. Only the loop's own CPU time is judged. Nothing is
+     * compiled, since the JVM itself spins on a writer that is discarding compiled code. That spin is the governor's to end.
+     */
     @Test
     void aRealTimeLoopDoesNotSpinOnAWriterThatItHasInterrupted() throws Exception {
         assumeTrue(Transport.EPOLL);
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
+        assertThat(TestNamespace.run(java, "-Xint", "-cp", System.getProperty("java.class.path"), getClass().getName()))
+                .contains("The longest turn took");
+    }
+
+    public static void main(String[] none) throws Exception {
         try (RealPlatform platform = RealPlatform.withoutLinks()) {
             RealLoop loop = platform.newLoop("reader");
             ThreadScheduling reader =
@@ -48,6 +59,7 @@ class RealLoopTest {
             writer.get();
 
             assertThat(longestNanos.get()).isLessThan(MILLISECONDS.toNanos(300));
+            System.out.println("The longest turn took " + longestNanos + " ns");
         }
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.simulation;
 
+import tv.tiercast.testing.OpenBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -107,12 +108,29 @@ class BlockedDatagramsTest {
 
     @Test
     void anOperatorsCutCrossesAnUplinkThatNoLinkSurvives() {
+        JsonNode summary = cutBehindCongestion("");
+
+        assertThat(summary.at("/fallbacks/sites").asInt()).isEqualTo(2);
+        assertThat(summary.requiredAt("/over_budget_ms/max").asDouble()).isLessThan(1_000);
+        assertThat(concerns).contains("control_loss");
+    }
+
+    @Test
+    void soItShouldBesideMuchPlannedWork() {
+        JsonNode summary = cutBehindCongestion(
+                ", {at_s: 23, do: budget, by: plan, to_mbps: 10000, for_s: 0.01, every_s: 0.02, times: 40}");
+        double overMs = summary.requiredAt("/over_budget_ms/max").asDouble();
+
+        OpenBug.breaks("Declarations that outgrow a datagram take the link alone.", () -> assertThat(overMs).isLessThan(1_000));
+    }
+
+    private JsonNode cutBehindCongestion(String moreEvents) {
         SplittableRandom random = new SplittableRandom(1);
         String scenario = FLEET + """
                 zaps_per_hour: 0
-                events: [{at_s: 19, do: budget, to_share_of_need: 0.3}]
-                """;
-        JsonNode summary = play(scenario, world -> {
+                events: [{at_s: 19, do: budget, to_share_of_need: 0.3}%s]
+                """.formatted(moreEvents);
+        return play(scenario, world -> {
             long untilMs = world.nowMs() + 19_000;
             world.network()
                     .tapLinks((from, to, frame) -> world.nowMs() < untilMs && isDownwards(from, to) ? null : frame);
@@ -122,10 +140,6 @@ class BlockedDatagramsTest {
                                     ? null
                                     : bytes);
         });
-
-        assertThat(summary.at("/fallbacks/sites").asInt()).isEqualTo(2);
-        assertThat(summary.requiredAt("/over_budget_ms/max").asDouble()).isLessThan(1_000);
-        assertThat(concerns).contains("control_loss");
     }
 
     @Test
@@ -152,6 +166,20 @@ class BlockedDatagramsTest {
         assertThat(standbysAppendsMs.get(0))
                 .as("until the standby opens the site")
                 .isLessThanOrEqualTo(5_000);
+    }
+
+    @Test
+    void anAgentThatOnlyDatagramsReachCouldGoOnAdmitting() {
+        JsonNode summary = play(ZAPPING, world -> {
+            long untilMs = world.nowMs() + 11_000;
+            world.network()
+                    .tapLinks((from, to, frame) ->
+                            world.nowMs() < untilMs && (isDownwards(from, to) || isDownwards(to, from)) ? null : frame);
+        });
+
+        OpenBug.breaks(
+                "An agent without a link counts as cut off, though its datagrams are answered.",
+                () -> assertThat(summary.at("/requests/refused_by_reason/CUT_OFF").asInt()).isZero());
     }
 
     private static boolean appendsToSiteZero(byte[] frame) {
