@@ -53,7 +53,8 @@ class RenewedLinkTest extends SiteThatPlans {
         }
         rig.run(3_000);
 
-        assertThat(crowd).allSatisfy(player -> assertThat(player.settled.getOutcome()).isEqualTo(ADMITTED));
+        assertThat(crowd)
+                .allSatisfy(player -> assertThat(player.settled.getOutcome()).isEqualTo(ADMITTED));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.testing.OpenBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +22,7 @@ import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.testing.OpenBug;
 
 class SiteFoldsTest {
     private final List<Runnable> stuck = new ArrayList<>();

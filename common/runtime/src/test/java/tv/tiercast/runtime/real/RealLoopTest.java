@@ -1,6 +1,5 @@
 package tv.tiercast.runtime.real;
 
-import tv.tiercast.testing.TestNamespace;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tv.tiercast.runtime.Urgency;
+import tv.tiercast.testing.TestNamespace;
 
 class RealLoopTest {
     private static final int TASKS_IN_A_ROW = 200;
@@ -29,7 +29,12 @@ class RealLoopTest {
         assumeTrue(Transport.EPOLL);
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
-        assertThat(TestNamespace.run(java, "-Xint", "-cp", System.getProperty("java.class.path"), getClass().getName()))
+        assertThat(TestNamespace.run(
+                        java,
+                        "-Xint",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        getClass().getName()))
                 .contains("The longest turn took");
     }
 

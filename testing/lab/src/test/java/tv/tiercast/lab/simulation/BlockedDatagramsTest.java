@@ -1,6 +1,5 @@
 package tv.tiercast.lab.simulation;
 
-import tv.tiercast.testing.OpenBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,6 +23,7 @@ import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork.DatagramFaults;
 import tv.tiercast.simulator.World;
+import tv.tiercast.testing.OpenBug;
 
 /** From the sixth second on, one of the two ways between agents and controllers fails. The checker excuses nothing. */
 class BlockedDatagramsTest {
@@ -121,7 +121,9 @@ class BlockedDatagramsTest {
                 ", {at_s: 23, do: budget, by: plan, to_mbps: 10000, for_s: 0.01, every_s: 0.02, times: 40}");
         double overMs = summary.requiredAt("/over_budget_ms/max").asDouble();
 
-        OpenBug.breaks("Declarations that outgrow a datagram take the link alone.", () -> assertThat(overMs).isLessThan(1_000));
+        OpenBug.breaks(
+                "Declarations that outgrow a datagram take the link alone.",
+                () -> assertThat(overMs).isLessThan(1_000));
     }
 
     private JsonNode cutBehindCongestion(String moreEvents) {
@@ -179,7 +181,9 @@ class BlockedDatagramsTest {
 
         OpenBug.breaks(
                 "An agent without a link counts as cut off, though its datagrams are answered.",
-                () -> assertThat(summary.at("/requests/refused_by_reason/CUT_OFF").asInt()).isZero());
+                () -> assertThat(summary.at("/requests/refused_by_reason/CUT_OFF")
+                                .asInt())
+                        .isZero());
     }
 
     private static boolean appendsToSiteZero(byte[] frame) {
