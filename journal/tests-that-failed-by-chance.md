@@ -41,7 +41,10 @@ The script of starved controllers, which must show its bug, had 13 and 31 findin
 |---|---|---|---|
 | `RealLoopTest`: the loop spun for up to 0.96 s | In 6 of 50 runs of a copy, on crowded cores | The JVM's own spin. A signal to the spinning thread found it twice in `handle_wrong_method`, which it calls over and over while the thread that it has interrupted is discarding compiled code. In a node, [the governor](real-time-and-spinning.md) ends that. The test has none, since it judges the queue. | The same test, with the same limit, runs in a JVM that compiles nothing. With Netty's queue it failed 4 times of 4, and with ours it passed 18 of 18 beside CPU hogs. |
 | `WebPlayersTest.aResponseTellsItsViewer`: the first viewer was untold | In 3 of 61 runs with added pauses, on crowded cores | The test cut the budget once a new catalog was stored. If that was not yet delivered, the site's early cut rightly used the old tiers, and moved both viewers. | It waits for the delivery. |
+| `EnrolmentIT`: the forwarder never heard of a revocation | Once, with a small share of three cores | The test stopped that machine's renewals, and ran two more commands while its certificate ran out. | It revokes first. |
 
 We were wrong about the first two. We blamed the loop's spin on a backlog of tasks, and then on Netty's polling, since Java's stack traces are taken only after such a spin has ended. We blamed the untold viewer on a raise, which that rig never grants.
 
 `EnrolmentIT`'s refusals as cut off did not come back, and remain untraced. Its certificates are so short that an agent replaces all its links at once, but that refuses nobody in `RenewedLinkTest`. A site does refuse, as it must, when all controllers are silent for 650 ms. That fits the one failure, whose controllers also lost touch with each other.
+
+With two copies on three cores, it also once raised the alarm `certificate`. The renewal came 4 s late, and the new link was not up 3 s after that, which is all that a life of 30 s leaves. That limit counts real time, and is unchanged. With three cores for one copy it passed five times of five, once beside a CPU hog.

@@ -83,8 +83,6 @@ class EnrolmentIT {
                 System.out.println(answers.size() + " requests were admitted");
             }
 
-            tiercast.run("enrolment", "stop", 0, "--machine", "main");
-            tiercast.start("keys", "refresh", "main").ends(2).says("stopped the renewals");
             long nowMs = System.currentTimeMillis();
             assertThat(tiercast.run("access", "revoke-certificate", "site-0-standby", "--keys", cluster.keys, "--json")
                             .json()
@@ -92,8 +90,12 @@ class EnrolmentIT {
                     .as("it covers any enrolment that the cluster has lost")
                     .hasSize(1)
                     .allMatch(before -> before.asLong() > nowMs);
-            tiercast.run("enrolment", "list").says("site-0-main .* stopped .*\nsite-0-standby +agent +revoked");
             eventually(() -> assertThat(home.resolve("tables/revocations")).exists());
+
+            // This comes last, since the forwarder hears nothing once its certificate has run out.
+            tiercast.run("enrolment", "stop", 0, "--machine", "main");
+            tiercast.start("keys", "refresh", "main").ends(2).says("stopped the renewals");
+            tiercast.run("enrolment", "list").says("site-0-main .* stopped .*\nsite-0-standby +agent +revoked");
         }
     }
 
