@@ -1,13 +1,11 @@
 #!/usr/bin/env python3
-"""A box changes to channels that its site does not carry, and starts from key frames that a relay upstream has kept.
+"""ffmpeg, as a box, changes to channels that its site does not carry, and starts from key frames that a relay upstream has kept.
 
-Prints the times from a join to a whole key frame. It fails if no change starts early and plays on whole, or if a site without room
-fetches anything, and judges no times. It needs no root.
+Prints the times from its join to a whole key frame on the line, and to its first picture. It fails if no change starts early and
+plays on whole, or if a site without room fetches anything, and judges no times. It needs no root.
 """
 import argparse
-import random
 import socket
-import subprocess
 import tempfile
 import threading
 import time
@@ -19,8 +17,9 @@ from queue import SimpleQueue
 from statistics import mean
 from typing import NamedTuple
 
-from network import Site, await_that, box_group, box_port, enter_own_network, host_of, tier_group
-from video import broadcast, checksums, clean_checksums, encode
+from network import Site, await_that, box_group, box_port, enter_own_network, join, overhear, tier_group
+from players import box_player
+from video import broadcast, encode, picture_numbers
 
 CHANNELS = 4
 SERVER_PORTS = (7701, 7702)
@@ -68,15 +67,6 @@ class SlowPath:
             pass  # that end has gone too
 
 
-def join(line: int, group: str, port: int) -> socket.socket:
-    box = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    box.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-    box.bind((group, port))
-    box.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton(group) + socket.inet_aton(host_of(line)))
-    box.settimeout(60)
-    return box
-
-
 def picture_starts(datagram: bytes) -> Iterator[tuple[bool, bytes]]:
     """Whether each is a key frame, and its timestamp."""
     for packet in (datagram[at:at + 188] for at in range(0, len(datagram), 188)):
@@ -85,28 +75,38 @@ def picture_starts(datagram: bytes) -> Iterator[tuple[bool, bytes]]:
             yield payload > 5 and packet[5] & 0x40 > 0, packet[payload + 9:payload + 14]
 
 
+class Clip(NamedTuple):
+    stamps: list[bytes]  # of its pictures, in the order in which they are sent
+    numbers: dict[str, int]
+
+
 class Change(NamedTuple):
-    seconds: float
-    early: bool  # its first key frame had been sent before the join
-    stream: bytes
+    key_frame_s: float
+    picture_s: float
+    early: bool  # its first picture had been sent before the player started
+    decoded: list[int]
 
 
-def change(site: Site, channel: int, pictures: int = 0) -> Change:
+def has_joined(group: str) -> bool:
+    return socket.inet_aton(group)[::-1].hex().upper() in Path("/proc/net/igmp").read_text()
+
+
+def change(site: Site, channel: int, clip: Clip, wait_s: float, pictures: int = 1) -> Change:
+    """The player starts this long after a key frame has been sent."""
     with join(site.plain, tier_group(channel, 0), 5004) as witness:
         sent = next(stamp for _ in iter(int, 1) for key, stamp in picture_starts(witness.recv(2000)) if key)
-    time.sleep(0.3 if pictures else 2 * random.random())
-    began_s, stream = time.monotonic(), b""
-    starts: list[tuple[bool, bytes]] = []
-    with join(1, box_group(channel), box_port(channel)) as box:
-        while len(starts) < 2:
-            stream += (datagram := box.recv(2000))
-            starts += picture_starts(datagram)
-        seconds = time.monotonic() - began_s
-        rest = []
-        while len(starts) < pictures:
-            rest.append(box.recv(2000))
-            starts += picture_starts(rest[-1])
-    return Change(seconds, starts[0] == (True, sent), stream + b"".join(rest))
+    time.sleep(wait_s)
+    with overhear(1, box_group(channel), box_port(channel)) as line:
+        player = box_player("ffmpeg", 1, box_group(channel), box_port(channel), site.folder)
+        await_that("the player joins", lambda: has_joined(box_group(channel)), every_s=0.001)
+        joined_s, starts = time.monotonic(), 0
+        while starts < 2:
+            starts += len(list(picture_starts(line.recv(2000))))
+        key_frame_s = time.monotonic() - joined_s
+    await_that("the player shows pictures", lambda: len(player.shown) >= pictures)
+    player.stop()
+    first = player.shown[0]
+    return Change(key_frame_s, first.at_s - joined_s, (first.rung, first.number) == (0, clip.stamps.index(sent)), player.decoded(clip.numbers))
 
 
 def tell(folder: Path, kbps: int, size: str, rounds: int) -> None:
@@ -120,7 +120,7 @@ def tell(folder: Path, kbps: int, size: str, rounds: int) -> None:
         for port in SERVER_PORTS:
             site.spawn(f"server-{port}", f"relay --keys keys/relay --uplink tv{site.plain} --serve-key-frames 127.0.0.1:{port}")
             await_that("the server is ready", lambda: "relay ready" in site.log_of(f"server-{port}"))
-    place = {checksum: number for number, checksum in enumerate(clean_checksums(encoding.result()))}
+    clip = Clip([stamp for _, stamp in picture_starts(encoding.result().read_bytes())], picture_numbers([encoding.result()]))
     broadcast([(encoding.result(), kbps)], CHANNELS)
     channels = cycle(range(1, CHANNELS + 1))
 
@@ -130,22 +130,21 @@ def tell(folder: Path, kbps: int, size: str, rounds: int) -> None:
     def starts_early_and_whole(channel: int) -> bool:
         """A hundred pictures reach past where the fetch has met the multicast."""
         await_that("the site carries nothing", carries_nothing)
-        seen = change(site, channel, 100)
-        decoded = subprocess.run("ffmpeg -v quiet -i - -an -fps_mode passthrough -f framecrc -".split(), input=seen.stream, capture_output=True)
-        shown = [place.get(each, -1) for each in checksums(decoded.stdout.decode())[:-4]]
-        return seen.early and len(shown) > 60 and shown == list(range(shown[0], shown[0] + len(shown)))
+        seen = change(site, channel, clip, 0.3, 100)
+        return seen.early and len(seen.decoded) > 90 and seen.decoded == list(range(seen.decoded[0], seen.decoded[0] + len(seen.decoded)))
 
     def scene(name: str) -> None:
         await_that(f"a change starts early and plays on whole {name}", lambda: starts_early_and_whole(1), 90)
-        print(f"A change starts early, and ffmpeg decodes every picture, {name}.")
+        print(f"ffmpeg starts from a key frame that was sent before it joined, and shows every picture, {name}.")
 
     def measure(name: str) -> None:
-        times = [change(site, next(channels)).seconds for _ in range(rounds)]
-        if times:
-            print(f"{name}: mean {mean(times):.2f} s, {min(times):.2f} to {max(times):.2f}, of {rounds} changes")
+        changes = [change(site, next(channels), clip, 2 * number / rounds) for number in range(rounds)]
+        for what, times in (("a whole key frame", [each.key_frame_s for each in changes]), ("ffmpeg's picture", [each.picture_s for each in changes])):
+            if times:
+                print(f"{name}, {what}: mean {mean(times):.2f} s, {min(times):.2f} to {max(times):.2f}, of {rounds} changes")
 
     for _ in range(CHANNELS if rounds else 1):
-        change(site, next(channels))  # a server joins a tier when it is first asked for
+        change(site, next(channels), clip, 0)  # a server joins a tier when it is first asked for
     scene("at first")
     measure("With a relay upstream")
     site.start_standby()
@@ -156,7 +155,7 @@ def tell(folder: Path, kbps: int, size: str, rounds: int) -> None:
     site.run(f"budget 0 {3 * kbps / 1000}")
     await_that("the site carries nothing", carries_nothing)
     before = sum(path.returned_bytes for path in paths)
-    change(site, 1)
+    change(site, 1, clip, 0.3)
     measure("Without room")
     if sum(path.returned_bytes for path in paths) != before:
         raise SystemExit("FAILED: a site without room has fetched a key frame")

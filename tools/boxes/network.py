@@ -1,6 +1,7 @@
 """A site in a network namespace of its own: a head-end, an upstream switch, a bridge with lines, and Tiercast's nodes."""
 import json
 import os
+import socket
 import subprocess
 import sys
 import time
@@ -21,12 +22,12 @@ def enter_own_network() -> None:
                               sys.executable, "-u", *sys.argv])
 
 
-def await_that(what: str, test: Callable[[], object], seconds: float = 60) -> None:
+def await_that(what: str, test: Callable[[], object], seconds: float = 60, every_s: float = 0.05) -> None:
     deadline = time.monotonic() + seconds
     while not test():
         if time.monotonic() > deadline:
             raise SystemExit(f"FAILED: after {seconds} s it is still not true that {what}")
-        time.sleep(0.05)
+        time.sleep(every_s)
 
 
 def ip(commands: Sequence[str], enter: str = "") -> None:
@@ -54,6 +55,24 @@ def box_group(channel: int) -> str:
 def box_port(channel: int) -> int:
     """GStreamer binds to every address, and so would get the other lines' groups on a port that they shared."""
     return 6000 + 2 * channel
+
+
+def overhear(line: int, group: str, port: int) -> socket.socket:
+    """Gets what a box on this line has joined, and joins nothing itself."""
+    ear = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    ear.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    ear.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+    ear.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, f"tv{line}".encode())
+    ear.bind((group, port))
+    ear.settimeout(60)
+    return ear
+
+
+def join(line: int, group: str, port: int) -> socket.socket:
+    """A box. The kernel answers queries for it."""
+    box = overhear(line, group, port)
+    box.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton(group) + socket.inet_aton(host_of(line)))
+    return box
 
 
 class Home(NamedTuple):

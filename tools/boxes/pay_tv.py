@@ -4,7 +4,6 @@
 Prints what each lost. It fails if one does not show what it should, and judges no times. It needs no root.
 """
 import argparse
-import socket
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,10 +11,10 @@ from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import urlopen
 
-from network import Site, await_that, box_group, box_port, enter_own_network, host_of
+from network import Site, await_that, box_group, box_port, enter_own_network, join, tier_group
 from players import SLATE, VLC, Player
 from scrambler import CAT_PID, ECM_PID, EMM_PID, EVEN_KEY, ODD_KEY, PACKET_BYTES, TRACK_PIDS, payload_of, pid_of, scramble
-from video import broadcast, encode
+from video import broadcast, encode, head_end_socket
 
 TIERS_KBPS = (500, 1500)
 LOW, HIGH = 0, 1
@@ -29,12 +28,8 @@ def payloads(stream: bytes) -> set[tuple[int, int, bytes]]:
             if pid_of(each) in (*TRACK_PIDS, CAT_PID, EMM_PID, ECM_PID) and payload_of(each) < PACKET_BYTES}
 
 
-def check_payloads(clips: list[Path]) -> None:
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as box:
-        box.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        box.bind((box_group(2), box_port(2)))
-        box.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton(box_group(2)) + socket.inet_aton(host_of(2)))
-        box.settimeout(60)
+def check_payloads(site: Site, clips: list[Path]) -> None:
+    with join(2, box_group(2), box_port(2)) as box, head_end_socket() as head_end:
         sent = payloads(b"".join(clip.read_bytes() for clip in clips))
 
         def gets_only_those() -> bool:
@@ -44,6 +39,12 @@ def check_payloads(clips: list[Path]) -> None:
                 raise SystemExit("FAILED: the box got a scrambled payload that the head-end did not send")
             return got <= sent and len({pid for pid, _, _ in got}) == 5
 
+        def garbage_is_counted() -> bool:
+            for rung in (LOW, HIGH):
+                head_end.sendto(bytes(7 * PACKET_BYTES), (tier_group(2, rung), 5004))
+            return "Malformed transport packets were dropped" in site.log_of("relay-0")
+
+        await_that("the relay has counted malformed packets", garbage_is_counted)
         await_that("the box gets the head-end's payloads and access tables, and no others", gets_only_those)
     print("All of a box's payloads are the head-end's.")
 
@@ -68,7 +69,7 @@ def tell(folder: Path) -> None:
     query = f"?device=tv&ticket={site.run('ticket 9 --site 0').stdout.strip()}"
     broadcast(list(zip(clips, TIERS_KBPS)), 2)
     box = Player("the box", f"{DESCRAMBLER} --miface=tv1 udp://@{box_group(1)}:{box_port(1)}", folder / "box.log")
-    check_payloads(clips)
+    check_payloads(site, clips)
     await_that("HLS is refused", lambda: "scrambled, which HLS cannot carry" in hls_refusal(f"http://127.0.0.1:8080/channels/1/live.m3u8{query}"))
     players = [box, Player("HTTP", f"{DESCRAMBLER} --http-reconnect --loop http://127.0.0.1:8080/channels/1.ts{query}", folder / "http.log")]
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 from network import host_of
-from video import BARS, NUMBER_BITS
+from video import BARS, NUMBER_BITS, checksums
 
 KINDS = ("ffmpeg", "gstreamer", "vlc")
 SLATE, GARBLED = -1, 2
@@ -44,7 +44,7 @@ def box_player(kind: str, line: int, group: str, port: int, folder: Path, enter:
                      f" d. ! {QUEUE} ! h264parse ! avdec_h264 max-threads=1 ! videoscale add-borders=false ! videoconvert"
                      f" ! video/x-raw,format=GRAY8,width=160,height=90 ! fdsink sync=true d. ! {QUEUE} ! mpegaudioparse ! fakesink sync=true",
         "vlc": f"{VLC} --miface=tv{line} udp://@{group}:{port}"}
-    return Player(kind, enter + commands[kind], folder / f"{kind}-{line}.log")
+    return Player(kind, enter + commands[kind], folder / f"{kind}-{line}.log", folder / f"line{line}.crc" if kind == "ffmpeg" else None)
 
 
 def phone_player(name: str, url: str, folder: Path, enter: str = "") -> "Player":
@@ -61,8 +61,8 @@ def phone_player(name: str, url: str, folder: Path, enter: str = "") -> "Player"
 
 
 class Player:
-    def __init__(self, kind: str, command: str, log: Path) -> None:
-        self.kind = kind
+    def __init__(self, kind: str, command: str, log: Path, sums: Path | None = None) -> None:
+        self.kind, self.sums = kind, sums
         self.shown: list[Picture] = []
         self.started_s = time.monotonic()
         self.log = log.open("wb", buffering=0)
@@ -101,6 +101,11 @@ class Player:
         numbers = {each.number for step in steps for each in step}
         missed = set(range(steps[0][0].number, steps[-1][1].number)) - numbers
         return len(missed), round(max(b.at_s - a.at_s for a, b in steps), 2)
+
+    def decoded(self, numbers: dict[str, int]) -> list[int]:
+        """Of ffmpeg as a box: the number of each picture that it has decoded, or -1 for one with a flaw."""
+        assert self.sums is not None
+        return [numbers.get(each, -1) for each in checksums(self.sums.read_text())] if self.shown else []
 
     def stop(self) -> None:
         os.killpg(self.process.pid, signal.SIGKILL)

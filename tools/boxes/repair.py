@@ -16,7 +16,7 @@ from pathlib import Path
 
 from lossy_line import LossyLine
 from network import Site, await_that, box_group, box_port, enter_own_network, host_of, ip, tier_group
-from video import broadcast, checksums, clean_checksums, encode
+from video import broadcast, encode, picture_numbers, whole_pictures
 
 ASKER, CLIENT, REPORTER, STRANGER = 1, 2, 3, 4
 NAMES = {ASKER: "GStreamer", CLIENT: "the Java client", REPORTER: "GStreamer without NACKs"}
@@ -35,10 +35,9 @@ def start_gstreamer(line: int, folder: Path) -> None:
         subprocess.Popen(["gst-launch-1.0", *pipeline.split()], cwd=folder, stdout=log, stderr=log)
 
 
-def damage(stream: bytes, place: dict[str, int]) -> str:
+def damage(stream: bytes, numbers: dict[str, int]) -> str:
     """Of the pictures from the first whole one to the last."""
-    decoded = subprocess.run("ffmpeg -v quiet -threads 1 -i - -an -fps_mode passthrough -autoscale 0 -f framecrc -".split(), input=stream, capture_output=True)
-    whole = sorted({place[each] for each in checksums(decoded.stdout.decode())[:-3] if each in place})
+    whole = whole_pictures(stream, numbers)
     return f"{1 - len(whole) / (whole[-1] - whole[0] + 1):.2%} of {whole[-1] - whole[0] + 1}" if whole else "all"
 
 
@@ -79,7 +78,7 @@ def tell(folder: Path, kbps: int, size: str, seconds: float) -> None:
         encoding = [pool.submit(encode, folder / f"{rung}.ts", rung, tiers[rung], ("320x180", size)[rung], int(222 + 3 * seconds)) for rung in (0, 1)]
         site.start(len(NAMES), tiers, relays=1, scheme="rtp://")
     clips = [each.result() for each in encoding]
-    place = {checksum: number for clip in clips for number, checksum in enumerate(clean_checksums(clip))}
+    numbers = picture_numbers(clips)
     ticket = site.run(f"ticket {CLIENT} --site 0").stdout.strip()
     broadcast(list(zip(clips, tiers)), len(NAMES), rtp=True)
     site.spawn("client", f"watch --ticket {ticket} --agent 127.0.0.1:7500 --channel {CLIENT} --interface box{CLIENT}"
@@ -122,7 +121,7 @@ def tell(folder: Path, kbps: int, size: str, seconds: float) -> None:
     time.sleep(0.5)
     spell("at 1% loss under the next relay", 0.01)
     for name, line, start, end in spells:
-        print(f"{NAMES[line]} {name}: {damage(outputs[line].read_bytes()[start:end], place)} pictures damaged")
+        print(f"{NAMES[line]} {name}: {damage(outputs[line].read_bytes()[start:end], numbers)} pictures damaged")
 
 
 def main() -> None:

@@ -1,5 +1,6 @@
 """A head-end's scrambler: DVB-CSA from libdvbcsa, with two known keys that take turns, and the tables of an access system."""
 import ctypes
+from collections.abc import Callable
 from pathlib import Path
 
 EVEN_KEY, ODD_KEY = "1122336644556600", "a1b2c316d4e5f6af"
@@ -40,13 +41,34 @@ def messages(odd: bool) -> dict[int, bytes]:
             CAT_PID: sealed(bytes.fromhex("01 0000 ffff c1 0000") + access_descriptor(EMM_PID))}
 
 
-def scramble(clip: Path) -> Path:
-    """The clip must be of `video.encode`. The tables take the place of its padding."""
+def cipher(direction: str) -> Callable[[memoryview, int], None]:
+    """What will `encrypt` or `decrypt` a packet's payload in place, with the even key for 0 and the odd one for 1."""
     csa = ctypes.CDLL("libdvbcsa.so.1")
     csa.dvbcsa_key_alloc.restype = ctypes.c_void_p
     keys = [ctypes.c_void_p(csa.dvbcsa_key_alloc()) for _ in range(2)]
     for key, text in zip(keys, (EVEN_KEY, ODD_KEY)):
         csa.dvbcsa_key_set(bytes.fromhex(text), key)
+
+    def apply(packet: memoryview, odd: int) -> None:
+        payload = packet[payload_of(packet):]
+        getattr(csa, f"dvbcsa_{direction}")(keys[odd], (ctypes.c_char * len(payload)).from_buffer(payload), len(payload))
+
+    return apply
+
+
+def descramble(scrambled: bytes) -> bytes:
+    decrypt, stream = cipher("decrypt"), bytearray(scrambled)
+    for at in range(0, len(stream), PACKET_BYTES):
+        packet = memoryview(stream)[at:at + PACKET_BYTES]
+        if packet[3] & 0x80:
+            decrypt(packet, packet[3] >> 6 & 1)
+            packet[3] &= 0x3F
+    return bytes(stream)
+
+
+def scramble(clip: Path) -> Path:
+    """The clip must be of `video.encode`. The tables take the place of its padding."""
+    encrypt = cipher("encrypt")
     stream = bytearray(clip.read_bytes())
     due: dict[int, bytes] = {}
     clock, tables_at, tables, new_map = 0, 0, 0, b""
@@ -58,8 +80,7 @@ def scramble(clip: Path) -> Path:
         if clock >= tables_at and not due:
             due, tables_at, tables = messages(bool(odd)), clock + TABLES_EVERY_TICKS, tables + 1
         if pid_of(packet) in TRACK_PIDS and start < PACKET_BYTES:
-            size = PACKET_BYTES - start
-            csa.dvbcsa_encrypt(keys[odd], (ctypes.c_char * size).from_buffer(stream, at + start), size)
+            encrypt(packet, odd)
             packet[3] |= 0x80 | odd << 6
         elif pid_of(packet) == MAP_PID:
             old = bytes(packet[5:4 + packet[7]])

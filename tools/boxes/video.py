@@ -38,16 +38,33 @@ def clean_checksums(clip: Path) -> list[str]:
         ["ffmpeg", "-nostdin", "-v", "error", "-i", str(clip), "-an", "-f", "framecrc", "-"], text=True))
 
 
+def picture_numbers(clips: Sequence[Path]) -> dict[str, int]:
+    """By checksum."""
+    return {checksum: number for clip in clips for number, checksum in enumerate(clean_checksums(clip))}
+
+
+def whole_pictures(stream: bytes, numbers: dict[str, int]) -> list[int]:
+    """The numbers of those that ffmpeg decodes from it without a flaw."""
+    decoded = subprocess.run("ffmpeg -v quiet -threads 1 -i - -an -fps_mode passthrough -autoscale 0 -f framecrc -".split(),
+                             input=stream, capture_output=True)
+    return sorted({numbers[each] for each in checksums(decoded.stdout.decode())[:-3] if each in numbers})
+
+
 def in_rtp(datagrams: memoryview, first_number: int, ticks: int) -> bytes:
     return b"".join(struct.pack("!HHII", 0x8021, number & 0xFFFF, ticks, 1) + datagrams[at:at + DATAGRAM_BYTES]
                     for number, at in enumerate(range(0, len(datagrams), DATAGRAM_BYTES), first_number))
 
 
-def broadcast(clips: Sequence[tuple[Path, int]], channels: int, rtp: bool = False) -> None:
-    """Sends each clip at its rate in kbit/s on every channel, until the clips end. Channels' key frames are out of step."""
+def head_end_socket() -> socket.socket:
     sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     sender.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, socket.inet_aton(HEAD_END))
     sender.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_LOOP, 0)
+    return sender
+
+
+def broadcast(clips: Sequence[tuple[Path, int]], channels: int, rtp: bool = False) -> None:
+    """Sends each clip at its rate in kbit/s on every channel, until the clips end. Channels' key frames are out of step."""
+    sender = head_end_socket()
     sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, DATAGRAM_BYTES + 12 * rtp)
     streams = [(memoryview(file.read_bytes()), kbps * 0.97 * 125 / DATAGRAM_BYTES) for file, kbps in clips]
     feeds = [((tier_group(channel, rung), 5004), stream, per_s, 2 * (channel - 1) / channels)

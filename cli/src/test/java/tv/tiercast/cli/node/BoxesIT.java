@@ -37,6 +37,11 @@ class BoxesIT {
         assertThat(run(home, "first_picture.py")).contains("after the death", "fetches nothing");
     }
 
+    @Test
+    void severalThreadsSendWholeStreamsToAThousandBoxesThroughATakeover(@TempDir Path home) throws Exception {
+        assertThat(run(home, "crowd.py")).contains("whole streams at first", "whole streams under the next relay");
+    }
+
     /** What a script in {@code tools/boxes} prints. It must succeed. */
     static String run(Path home, String script, String... arguments) throws Exception {
         String program =

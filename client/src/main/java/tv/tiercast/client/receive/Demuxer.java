@@ -71,6 +71,10 @@ final class Demuxer implements PieceSource {
         reader.waitForRepairs(ms);
     }
 
+    int takeMalformed() {
+        return reader.takeMalformed();
+    }
+
     boolean awaits(int rtpNumber) {
         return reader.awaits(rtpNumber);
     }

@@ -85,6 +85,11 @@ public final class TierCache {
         return demuxer.obstacle();
     }
 
+    /** How many malformed packets it has dropped since the last call. */
+    public synchronized int takeMalformed() {
+        return demuxer.takeMalformed();
+    }
+
     /** Null until its tables have been read. */
     public @Nullable TsProgram program() {
         StreamPiece last = newest.piece;

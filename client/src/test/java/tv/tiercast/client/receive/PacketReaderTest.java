@@ -105,6 +105,21 @@ class PacketReaderTest {
 
         assertThat(read.toByteArray()).isEqualTo(stream);
         assertThat(meter.take(1000).lossPpm()).isZero();
+        assertThat(reader.takeMalformed()).isZero();
+    }
+
+    @Test
+    void malformedPacketsAreCountedOnceAndTheRestIsRead() {
+        byte[] stream = noise(14);
+        stream[4 * 188] = 0;
+        stream[9 * 188 + 1] |= (byte) 0x80;
+
+        send(stream, 0, 7 * 188);
+        send(new byte[1316], 0, 1316);
+        send(stream, 7 * 188, 14 * 188);
+
+        assertThat(read.size()).isEqualTo(12 * 188);
+        assertThat(List.of(reader.takeMalformed(), reader.takeMalformed())).containsExactly(3, 0);
     }
 
     @Test

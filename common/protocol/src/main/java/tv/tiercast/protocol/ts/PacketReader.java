@@ -54,6 +54,7 @@ public final class PacketReader {
     private int straddled;
     private int counted;
     private int missing;
+    private int malformed;
 
     /** @param sink is shown each packet, as an array and the index where it starts */
     public PacketReader(Meter meter, ObjIntConsumer<byte[]> sink) {
@@ -73,6 +74,7 @@ public final class PacketReader {
             missing = 0;
             int first = goesOn ? finishStraddling(data, length) : findFirstPacket(data, length);
             if (first < length || !goesOn) {
+                malformed += first == length ? 1 : 0;
                 int end = readPackets(data, length, first);
                 straddled = end < length && data[end] == TsPackets.SYNC ? length - end : 0;
                 System.arraycopy(data, end, straddling, 0, straddled);
@@ -89,6 +91,13 @@ public final class PacketReader {
     /** Whether later RTP datagrams wait for the one with this number. */
     public boolean awaits(int number) {
         return rtp.awaits(number);
+    }
+
+    /** How many damaged packets it has dropped since the last call. A datagram in which it found no packet counts as one. */
+    public int takeMalformed() {
+        int count = malformed;
+        malformed = 0;
+        return count;
     }
 
     /** Gives the packets that wait for an overtaken datagram. */
@@ -159,6 +168,7 @@ public final class PacketReader {
 
     private void onPacket(byte[] data, int at) {
         if (data[at] != TsPackets.SYNC || TsPackets.isDamaged(data, at)) {
+            malformed++;
             return;
         }
         if (TsPackets.hasContent(data, at)) {

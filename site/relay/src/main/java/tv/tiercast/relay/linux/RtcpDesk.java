@@ -2,8 +2,6 @@ package tv.tiercast.relay.linux;
 
 import static tv.tiercast.relay.linux.LineStream.nowMs;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +18,7 @@ import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.ts.RtcpFeedback;
+import tv.tiercast.relay.play.DropLog;
 import tv.tiercast.relay.repair.LineRepairs;
 import tv.tiercast.relay.repair.RepairOutlet;
 import tv.tiercast.relay.repair.TierRepair;
@@ -33,7 +32,6 @@ final class RtcpDesk implements LineTap.Reader, TierRepair.Lines {
     private static final Logger LOG = LoggerFactory.getLogger(RtcpDesk.class);
     private static final int MOST_PER_SECOND = 1_000;
     private static final int MOST_TARGETS = 200;
-    private static final long LOG_EVERY_MS = 60_000;
     private static final int UDP_HEADER_BYTES = 8;
 
     private record StreamId(int line, int sender) {}
@@ -44,12 +42,11 @@ final class RtcpDesk implements LineTap.Reader, TierRepair.Lines {
     private final LineTap tap;
     private final Map<StreamId, LineStream> streams = new ConcurrentHashMap<>();
     private final Map<Integer, LineRepairs> repairsByLine = new ConcurrentHashMap<>();
-    private final Multiset<String> malformed = HashMultiset.create();
+    private final DropLog malformed = new DropLog("Malformed RTCP was dropped, in datagrams from each line");
     private final IntFunction<@Nullable String> portAt;
     private final Supplier<Set<Entry>> held;
     private volatile boolean serves;
     private int filteredTargets;
-    private long logAtMs = Long.MIN_VALUE;
 
     /**
      * @param portAt null for an interface that is no line
@@ -86,7 +83,7 @@ final class RtcpDesk implements LineTap.Reader, TierRepair.Lines {
     @Override
     public void onPacket(int index, ByteBuffer packet) {
         String port = portAt.apply(index);
-        if (!tap.admits(index, 1) || port == null || !serves) {
+        if (!tap.admits(index, 1) || port == null) {
             return;
         }
         // The filter has read as far as the payload.
@@ -96,10 +93,13 @@ final class RtcpDesk implements LineTap.Reader, TierRepair.Lines {
                 ? null
                 : RtcpFeedback.parse(packet.limit(end).position(udp + UDP_HEADER_BYTES));
         if (feedback == null) {
-            malformed.add(port);
+            malformed.count(port, 1);
             return;
         }
-        repairsOf(index).onRtcp();
+        repairsOf(index).onRtcp(); // in a standby too, or the first loss after its takeover would stay
+        if (!serves) {
+            return;
+        }
         for (RtcpFeedback.Reception report : feedback.receptions()) {
             LineStream stream = streams.get(new StreamId(index, report.stream()));
             if (stream != null) {
@@ -124,11 +124,7 @@ final class RtcpDesk implements LineTap.Reader, TierRepair.Lines {
             filteredTargets = targets.size();
             tap.renewFilter();
         }
-        if (!malformed.isEmpty() && nowMs() >= logAtMs) {
-            LOG.info("Malformed RTCP was dropped, in datagrams from each line: {}", malformed);
-            malformed.clear();
-            logAtMs = nowMs() + LOG_EVERY_MS;
-        }
+        malformed.tend(nowMs());
     }
 
     @Override

@@ -55,6 +55,7 @@ public final class UplinkTiers implements Uplink.Tap {
     private final LongSupplier clockMs;
     private final long mostBytes;
     private final RecentLines failures = new RecentLines();
+    private final DropLog malformed = new DropLog("Malformed transport packets were dropped, from each group");
 
     /** By address and port. The lists are replaced, and never changed. */
     private final Map<Long, List<Inflow>> groups = new ConcurrentHashMap<>();
@@ -205,8 +206,10 @@ public final class UplinkTiers implements Uplink.Tap {
             for (Inflow inflow : live) {
                 bytes += inflow.bytesInPeriod;
                 inflow.bytesInPeriod = 0;
+                malformed.count(GroupAddress.format(group.getKey(), inflow.source), inflow.cache.takeMalformed());
             }
         }
+        malformed.tend(nowMs);
         keepMs = Math.min(TierCache.KEEP_MS, mostBytes * PERIOD_MS / Math.max(1, bytes));
         periodMs = nowMs;
     }

@@ -12,7 +12,7 @@ public final class LineRepairs {
         speaksRtcp = true;
     }
 
-    boolean speaksRtcp() {
+    public boolean speaksRtcp() {
         return speaksRtcp;
     }
 

@@ -44,6 +44,7 @@ class BridgeLinesIT {
                 "whatTheQueueDropsOfOtherTrafficIsNoLoss",
                 "aKeyFrameThatTheQueueHasRoomForIsNoLoss",
                 "aGeneralQueryComesWithASenderAndWithout",
+                "aStandbyLearnsWhichLinesWillAskForRepairs",
                 "rtpWithAWrongChecksumIsNotRead",
                 "aTaggedJoinIsRefusedAndQueriesGoToAllHosts"
             })
@@ -164,6 +165,16 @@ class BridgeLinesIT {
                     lines.query("line", 0, 200, 3);
                 }
             }
+        }
+
+        void aStandbyLearnsWhichLinesWillAskForRepairs() {
+            RtcpDesk standby = new RtcpDesk(index -> "line", Set::of, index -> 0);
+            byte[] report = HexFormat.of().parseHex("45" + "00".repeat(23) + "00100000" + "80c9000100000007");
+
+            standby.onPacket(tv, ByteBuffer.wrap(report));
+
+            assertThat(standby.repairsOf(tv).speaksRtcp()).isTrue();
+            assertThat(standby.repairsOf(tv + 1).speaksRtcp()).isFalse();
         }
 
         /** A forwarder counts loss with the same ring. */
