@@ -100,8 +100,10 @@ class ScrambledStreamsTest {
         assertEachPictureIsOnItsClock();
     }
 
-    @Test
-    void aSwapAtAnyMomentLosesAtMostOneKeyFrameInterval() {
+    /** A full uplink carries neither tier for a moment, and the key frame may fall in that gap. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40, 200})
+    void aSwapAtAnyMomentLosesAtMostOneKeyFrameIntervalAndTheUplinksGap(int gapMs) {
         Broadcast high = new Tier('H').broadcast();
         Broadcast low = new Tier('L').broadcast();
         for (long swapMs = 2_000; swapMs < 3_000; swapMs += 20) {
@@ -111,12 +113,12 @@ class ScrambledStreamsTest {
             player = new PacedPlayer(1);
             play(send(high.between(0, swapMs).later(fromMs)));
             runUntil(fromMs + swapMs);
-            play(send(low.between(swapMs, 6_000).later(fromMs)));
+            play(send(low.between(swapMs + gapMs, 6_000).later(fromMs)));
             runUntil(fromMs + 7_000);
 
             List<Integer> numbers = numbers();
             assertThat(numbers).isSorted().doesNotHaveDuplicates().last().isIn(148, 149);
-            assertThat(numbers.get(numbers.size() - 1) + 1 - numbers.size()).isLessThanOrEqualTo(25);
+            assertThat(numbers.get(numbers.size() - 1) + 1 - numbers.size()).isLessThanOrEqualTo(25 + gapMs / 40);
             assertThat(jumps()).isZero();
         }
     }

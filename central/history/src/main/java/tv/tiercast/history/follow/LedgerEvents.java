@@ -1,5 +1,7 @@
 package tv.tiercast.history.follow;
 
+import static tv.tiercast.core.ledger.LedgerDifference.placeOf;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -207,17 +209,5 @@ final class LedgerEvents {
                         .setFromKbps(before.kbps(slot))
                         .setPriority(before.priority(slot))
                         .setDevice(before.device(slot));
-    }
-
-    private static Change.Builder placeOf(Ledger ledger, int slot) {
-        return Change.newBuilder()
-                .setViewer(ledger.viewer(slot))
-                .setChannel(ledger.channel(slot))
-                .setKbps(ledger.kbps(slot))
-                .setReason(ledger.reason(slot))
-                .setRationed(ledger.isRationed(slot))
-                .setRequestKey(ledger.requestKey(slot))
-                .setPriority(ledger.priority(slot))
-                .setDevice(ledger.device(slot));
     }
 }
