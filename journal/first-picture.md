@@ -33,3 +33,14 @@ as control traffic, which these fetches are not.
 
 A viewer with no picture skipped a key frame that had begun just before its assignment and was not yet whole, and waited for the next. That was so without a fetch too.
 It is too brief to have shown in a mean, and a sweep of phases in `FirstPictureTest` found it.
+
+## With an ordinary player
+
+The figures above were read at a socket. `first_picture.py` now has ffmpeg join, and the test judges the pictures that it shows. The same command, once, with 1.4 s stolen:
+
+| Seconds from ffmpeg's join | A whole key frame | Its first picture |
+|---|---|---|
+| With a server and ample room | 0.15 (0.10 to 0.40) | 0.38 (0.25 to 0.64) |
+| Without room | 1.23 (0.10 to 2.20) | 1.42 (0.28 to 2.40) |
+
+The aim of 0.3 s was for the key frame. The player adds 0.2 s either way.

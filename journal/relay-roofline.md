@@ -84,3 +84,21 @@ every send looks up its device, membership and neighbour (13%). Copying frames f
 One thread still reads the uplink, at about 0.25 cores for each Gbit/s, and the standby does the same.
 
 udpxy 1.0.25, with its defaults, took 1.3 to 1.4 cores to send 200 readers 1.2 Gbit/s, in one run. That is HTTP and not multicast, so its peer here is the relay's 0.3 to 0.4 cores for 100 phones. rtp2httpd was not timed.
+
+## As players see it
+
+The 20 Gbit/s above were bytes at the ports. `measure.py load --relay-cores 3` now seats ffmpeg, GStreamer and VLC among the boxes, gives the standby three cores too, and goes on after the takeover.
+Each load ran three times on 32 cores, with data in memory. A run has five spells of 10 s beside that of the takeover.
+
+| | 2,200 boxes, 100 groups | 3,540 boxes, 160 groups |
+|---|---|---|
+| Stolen from each run, s | 0.2 to 0.3 | 123, 48 and 142 |
+| Gbit/s | 12.5 to 12.6 | 19.7 to 20.2, and 16.5 once, when the head-end lagged |
+| The serving relay's cores | 1.45 to 1.77 | 2.17 to 2.66 |
+| Its memory, and the standby's, GB | 0.9 and 0.6 | 1.4 and 0.9 |
+| Spells of 15 in which ffmpeg, GStreamer and VLC lost pictures | 0, 0 and 0 | 1, 5 and 6 |
+| Their longest stills at the takeover, s | 1.2, 1.3 and 2.9 | 1.4 to 2.4, 1.2 to 1.3, and 5.2 to 7.7 |
+
+**So three cores carry 20 Gbit/s, but not always in time, and a takeover is too much there.** The noisy host and the load were not told apart. In the quietest run, four spells of five lost nothing.
+
+No test in CI had more than 400 streams, so none had a second sending thread on real sockets. `crowd.py` compares 1,024 thin streams with the head-end's, byte for byte, under each relay.

@@ -36,3 +36,8 @@ In three spells of 6 s right after a takeover, with two other sites' tests on th
 - The last row. A new sender should have a new SSRC, by RFC 3550. GStreamer pairs a stream with one SSRC of repairs for good, so every relay now uses the stream's, inverted.
 - GStreamer sent no NACK until the pipeline had `rtpssrcdemux`, which names the stream in its requests.
 - A picture of 320x180 at 6 Mbit/s is mostly filler, and lost only 14% at 0.1% without repair. The table has 854x480.
+
+## The first loss after a takeover
+
+By reading, a standby ignored RTCP, so after a takeover it kept no copies until the line's first datagram of RTCP. At 1% loss that is usually the first NACK, whose loss then stays for one key-frame interval. That fits the 31% above, though it was not reproduced.
+A standby now notes which lines speak RTCP, which costs it no copies. With that, the table's run gave 0 in all six spells with NACKs again, and 22%, 49% and 46% without.

@@ -39,3 +39,22 @@ the old group ends before the new one arrives, and a key frame that falls betwee
 
 The forwarder must tell a scrambled key frame from sound, which has the indicator too, without tables. It asks for a clock reading in the same packet.
 Random bytes passed that in the fuzz test, so the adaptation field must also be well formed.
+
+## Is a forced cut within one interval?
+
+The aim was that a move loses one key-frame interval at most, and VLC's 59 pictures are more than 50. I had put that down to the gap on the uplink. That was mostly wrong: a capture showed gaps of 19 to 51 ms.
+VLC's loss followed the wait for the key frame up to 1.2 s, and from 1.5 s it was 5 to 12 pictures more. `measure.py cuts` therefore also records each line, descrambles it with libdvbcsa, and counts what ffmpeg decodes without a flaw.
+
+| Pictures lost, on three busy cores with data in memory | Cuts | Mean | Most | Over 50 |
+|---|---|---|---|---|
+| On the line (12 s stolen) | 48 | 24 | 49 | 0 |
+| In VLC, in the same cuts | 48 | 24 | 59 | 6 |
+| On the line, in another run (0.1 s stolen) | 24 | 25 | 49 | 0 |
+| In VLC with a buffer of 3 s, and told to drop no late picture, in those | 24 | 24 | 48 | 0 |
+
+So the relay delivers what it should. My reading of the rest is that a software decoder holds its last few pictures until more arrive, and that after a long wait VLC drops those as late.
+
+One excess is real. If the new tier's key frame begins in the gap, which by reckoning is so in one cut of 60, the gap's one or two pictures are lost beside the interval. `ScrambledStreamsTest` bounds that. These were weighed and not built:
+
+- **Joining before the old group has stopped, or leaving it a moment later.** Either overfills the uplink in a cut, to save 40 ms of one viewer's 2 s.
+- **Flushing the decoder with an end of sequence in the clear.** By my memory of its source, VLC reads that only once another start code follows, which would need an empty access unit. No hardware box was at hand to try such a stream on.

@@ -60,7 +60,7 @@ def tell(folder: Path) -> None:
     site = Site(folder, len(PLAYERS) + LINES)
     site.write_ports(screens=SCREENS)
     with ThreadPoolExecutor() as pool:
-        encoding = pool.submit(encode, folder / "0.ts", 0, KBPS, "160x90", 300)
+        encoding = pool.submit(encode, folder / "0.ts", 0, KBPS, "160x90", 420)
         site.start(len(PLAYERS) + CHANNELS, [KBPS], relays=1)
     clip = encoding.result()
     sent, numbers = pictures_of(clip.read_bytes()), picture_numbers([clip])
@@ -95,7 +95,7 @@ def tell(folder: Path) -> None:
         return not broken and decoded == list(range(decoded[0], decoded[0] + len(decoded)))
 
     def scene(relay: str, name: str) -> None:
-        await_that(f"all boxes have whole streams {name}", all_are_whole, 90)
+        await_that(f"all boxes have whole streams {name}", all_are_whole, 180)
         await_that(f"several threads send {name}", lambda: helpers_at_work(site.nodes[relay].pid))
         print(f"{1 + helpers_at_work(site.nodes[relay].pid)} threads send, and all boxes have whole streams {name}.")
 
