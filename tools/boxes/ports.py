@@ -95,10 +95,10 @@ def tell(folder: Path) -> None:
         await_state("in_force")
         print("A site that has lost everything has it from the controllers.")
 
-        (folder / "ports.csv").write_text(HEADING + "0,1,GigabitEthernet0/1,\n0,2,line3,tv\n")
+        (folder / "ports.csv").write_text(HEADING + "0,1,ge-0/0/1,\n0,2,line3,tv\n")
         site.run("ports ports.csv", check=False)
         await_state("refused")
-        assert "'GigabitEthernet0' cannot name an interface" in alarms(site)
+        assert "'ge-0/0/1' cannot name an interface" in alarms(site)
         await_that("the box has its picture", lambda: has_box_picture(3))
         assert not any(line.startswith("Deleted") and "line1" in line and tier_group(1, HIGH) in line
                        for line in (folder / "changes").read_text().splitlines())

@@ -206,9 +206,14 @@ final class BridgeOptions {
         };
     }
 
-    /** An interface's name, perhaps with that of a home behind it. */
-    private static String requireBridgePort(String port) {
-        LinuxBridge.requireName(PackedPorts.interfaceOf(port));
+    /** An interface's name, perhaps with that of a home behind it. A switch's own names, such as ge-0/0/1, end in mere numbers. */
+    static String requireBridgePort(String port) {
+        String name = PackedPorts.interfaceOf(port);
+        if (!name.equals(port) && port.chars().skip(name.length()).noneMatch(Character::isLetter)) {
+            throw new BadInputException("'" + port + "' cannot name an interface, which has no slash, nor a home behind one,"
+                    + " which has a letter after it, as in olt1/home17");
+        }
+        LinuxBridge.requireName(name);
         return PackedPorts.requirePort(port);
     }
 

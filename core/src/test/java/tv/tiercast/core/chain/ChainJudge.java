@@ -274,7 +274,7 @@ final class ChainJudge {
 
     private void judgeBudget(Install install, Ledger before, Ledger after) {
         require(
-                isWithin(LinkKbps.carriedBy(after), sentUnder.get(install)) || isCut(before, after),
+                isWithin(LinkKbps.carriedBy(after), sentUnder.get(install)) || (isCut(before, after) && !growsPast(sentUnder.get(install), before, after)),
                 "installed above the link's reading",
                 after.version());
         boolean superseded = after.budget().getRevision() > inForceRevision;
@@ -410,6 +410,14 @@ final class ChainJudge {
 
     private static boolean isWithin(LinkKbps loads, Map<String, Long> limitsKbps) {
         return limitsKbps.entrySet().stream().allMatch(limit -> loads.kbps(limit.getKey()) <= limit.getValue());
+    }
+
+    /** A branch's cut adds its lower tiers to the links above. */
+    private static boolean growsPast(Map<String, Long> limitsKbps, Ledger before, Ledger after) {
+        LinkKbps was = LinkKbps.carriedBy(before);
+        LinkKbps now = LinkKbps.carriedBy(after);
+        return limitsKbps.entrySet().stream()
+                .anyMatch(limit -> now.kbps(limit.getKey()) > Math.max(limit.getValue(), was.kbps(limit.getKey())));
     }
 
     /** Whether a link's load has fallen, with nobody new, nobody on another channel and nobody higher. */

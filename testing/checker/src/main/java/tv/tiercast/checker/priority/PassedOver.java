@@ -43,7 +43,11 @@ record PassedOver(Occupancy occupancy, ByLink budgets, IntPredicate holdsBack) {
 
     /** The same site, where the last 1% does not count as free for a viewer that has a picture. */
     PassedOver holdingBack() {
-        return new PassedOver(occupancy, budgets, link -> true);
+        return holdingBack(link -> true);
+    }
+
+    PassedOver holdingBack(IntPredicate links) {
+        return new PassedOver(occupancy, budgets, links);
     }
 
     /** The same, but only if no more than that is free. A large step that ends in the last 1% is owed like any other. */

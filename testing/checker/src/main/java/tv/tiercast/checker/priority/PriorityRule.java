@@ -1,5 +1,7 @@
 package tv.tiercast.checker.priority;
 
+import tv.tiercast.checker.replay.Branches;
+import java.util.function.IntPredicate;
 import static tv.tiercast.checker.replay.Promise.PRIORITY;
 
 import java.util.ArrayDeque;
@@ -101,16 +103,18 @@ public final class PriorityRule implements PromiseRule {
             return;
         }
         noteLoweredAnyway(commit, after);
-        boolean refit = before == null || !sameCatalog || commit.budgets().isAnywhereBelow(before.budgets());
+        IntPredicate refit = link -> before == null
+                || !sameCatalog
+                || commit.budgets().kbps(link) < before.budgets().kbps(link);
         if (commit.kind() == Commit.Kind.OPENING) {
             site.judge(Check.OPENING);
         }
-        checkLowerings(commit, refit ? after.holdingBack() : after);
+        checkLowerings(commit, after.holdingBack(refit));
         forced.afterCommit(commit, catalog, sameCatalog);
         if (commit.kind().isOneRecord()) {
             refusals.checkRoomWasKept(commit, after);
-            if (!refit && commit.kind() == Commit.Kind.RECORD) {
-                checkParkings(commit, after.occupancy());
+            if (commit.kind() == Commit.Kind.RECORD) {
+                checkParkings(commit, after.occupancy(), refit);
             }
             if (sameCatalog) {
                 raising.checkRoomWasKept(commit, after);
@@ -137,10 +141,10 @@ public final class PriorityRule implements PromiseRule {
         loweredAnyway.clear();
     }
 
-    /** Without a cut, a viewer is parked only for a higher priority that resumes, or whose requests the policy lets park. */
-    private void checkParkings(Commit commit, Occupancy occupancy) {
+    /** Without a cut on its way, a viewer is parked only for a higher priority that resumes, or whose requests the policy lets park. */
+    private void checkParkings(Commit commit, Occupancy occupancy, IntPredicate refit) {
         for (Placement move : commit.placements()) {
-            if (move.isMove() && move.to().isParked() && !move.from().isParked()) {
+            if (move.isMove() && move.to().isParked() && !move.from().isParked() && !move.viewer().isBehindAny(refit)) {
                 site.judge(Check.PARKING_WITHOUT_A_CUT);
                 if (commit.placements().stream()
                         .noneMatch(other -> other.to().kbps() > 0
@@ -213,7 +217,7 @@ public final class PriorityRule implements PromiseRule {
         PassedOver delivered = new PassedOver(
                         new Occupancy(catalog, site.links().size(), ReplayedViewer::place),
                         site.table().budgets())
-                .holdingBack();
+                .holdingBack(link -> step.afterGap() || site.table().budgets().kbps(link) < carried.kbps(link));
         site.table().viewers().forEach(viewer -> delivered.occupancy().count(viewer, viewer.place(), 1));
         for (DeliveryStep.Move move : step.moves()) {
             int kbps = move.to().kbps() < move.from().kbps()
@@ -242,7 +246,7 @@ public final class PriorityRule implements PromiseRule {
                 || !step.installed()
                 || site.table().fallbackNumber() != 0
                 || least == null
-                || least.isAnywhereBelow(before)) {
+                || least.kbps(Branches.UPLINK) < before.kbps(Branches.UPLINK)) {
             return;
         }
         site.judge(Check.ENDED_CUT);
@@ -250,6 +254,7 @@ public final class PriorityRule implements PromiseRule {
         long decidedAfterUs = site.outages().decidedAfterUs(step.acceptedUs(), step.acceptedUs());
         step.moves().stream()
                 .filter(move -> move.isDown()
+                        && !move.viewer().isBehindAny(link -> least.kbps(link) < before.kbps(link))
                         && !loweredAnyway.contains(move.viewer())
                         && move.to().sameGroup(move.viewer().committed()))
                 .filter(move -> uncut.tierKbps(

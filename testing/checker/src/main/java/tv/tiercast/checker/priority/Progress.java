@@ -1,5 +1,7 @@
 package tv.tiercast.checker.priority;
 
+import tv.tiercast.checker.replay.Branches;
+import java.util.List;
 import java.util.stream.IntStream;
 import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Check;
@@ -10,7 +12,7 @@ import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
 
 /**
- * Once a site's inputs have been steady for the longest hold, nobody is passed over, and at most 1% is unspent while
+ * Once a site's inputs and the links of a way have been steady for the longest hold, nobody there is passed over, and at most 1% is unspent while
  * someone could use it. None of the excuses of {@link Raising} applies: no hold, no claim and no kept room lasts so long.
  */
 final class Progress {
@@ -21,29 +23,65 @@ final class Progress {
 
     private final ReplayedSite site;
     private final Ceilings ceilings;
-    private long steadySinceUs;
-    private ByLink least;
-    private ByLink most;
+    private final List<Spell> spells;
     private long lookedUs = Long.MIN_VALUE / 2;
+
+    /** The time for which a link's budget has been steady. */
+    private static final class Spell {
+        long sinceUs;
+        long leastKbps;
+        long mostKbps;
+
+        /** The highest budget before it, back to the last spell that outlasted the longest hold. */
+        long earlierKbps;
+
+        Spell(long kbps) {
+            leastKbps = kbps;
+            mostKbps = kbps;
+        }
+
+        void follow(long kbps, boolean disturbed, long atUs) {
+            leastKbps = Math.min(leastKbps, kbps);
+            mostKbps = Math.max(mostKbps, kbps);
+            if (disturbed || leastKbps < (1 - WOBBLE) * mostKbps) {
+                earlierKbps = Math.max(mostKbps, isLongAt(atUs) ? 0 : earlierKbps);
+                sinceUs = atUs;
+                leastKbps = kbps;
+                mostKbps = kbps;
+            }
+        }
+
+        boolean isLongAt(long atUs) {
+            return atUs - StatedHold.LONGEST_WAIT_US >= sinceUs;
+        }
+    }
 
     Progress(ReplayedSite site, Ceilings ceilings) {
         this.site = site;
         this.ceilings = ceilings;
-        this.least = site.table().budgets();
-        this.most = least;
+        this.spells = site.links().stream().map(link -> new Spell(link.budgetKbps())).toList();
     }
 
+    /** Every request is an input of the uplink, and so of all. */
     void onCommit(Commit commit, boolean sameCatalog) {
-        least = least.with(commit.budgets(), Math::min);
-        most = most.with(commit.budgets(), Math::max);
-        if (!sameCatalog
-                || IntStream.range(0, least.links()).anyMatch(link -> least.kbps(link) < (1 - WOBBLE) * most.kbps(link))
+        boolean disturbed = !sameCatalog
                 || !commit.refusals().isEmpty()
-                || commit.placements().stream().anyMatch(Progress::followsAnInput)) {
-            steadySinceUs = commit.acceptedUs();
-            least = commit.budgets();
-            most = least;
+                || commit.placements().stream().anyMatch(Progress::followsAnInput);
+        for (int link = 0; link < spells.size(); link++) {
+            spells.get(link).follow(commit.budgets().kbps(link), disturbed && link == Branches.UPLINK, commit.acceptedUs());
         }
+    }
+
+    /** What each link has had all along, less the most that its restless branches may have taken of that. */
+    private ByLink surelyThere(long atUs) {
+        long[] kbps = spells.stream().mapToLong(spell -> spell.leastKbps).toArray();
+        for (int link = 0; link < kbps.length; link++) {
+            Spell spell = spells.get(link);
+            if (!spell.isLongAt(atUs)) {
+                site.above(link).forEach(above -> kbps[above] -= Math.max(spell.earlierKbps, spell.mostKbps));
+            }
+        }
+        return ByLink.of(kbps.length, link -> kbps[link]);
     }
 
     private static boolean followsAnInput(Placement placement) {
@@ -54,7 +92,8 @@ final class Progress {
 
     void check(Occupancy occupancy, long atUs) {
         long fromUs = atUs - StatedHold.LONGEST_WAIT_US;
-        if (fromUs < steadySinceUs || atUs < lookedUs + LOOK_US) {
+        Spell uplink = spells.get(Branches.UPLINK);
+        if (!uplink.isLongAt(atUs) || atUs < lookedUs + LOOK_US) {
             return;
         }
         lookedUs = atUs;
@@ -62,9 +101,9 @@ final class Progress {
             return;
         }
         site.judge(Check.STEADY_STATE);
-        PassedOver state = new PassedOver(occupancy, least).holdingBackIfSpent();
+        PassedOver state = new PassedOver(occupancy, surelyThere(atUs)).holdingBackIfSpent();
         for (ReplayedViewer viewer : site.table().viewers()) {
-            int kbps = state.isShort(viewer) ? state.tierKbps(viewer, ceilings.toRise(viewer, fromUs, atUs)) : 0;
+            int kbps = state.isShort(viewer) && !viewer.isBehindAny(link -> !spells.get(link).isLongAt(atUs)) ? state.tierKbps(viewer, ceilings.toRise(viewer, fromUs, atUs)) : 0;
             if (kbps != 0) {
                 site.report(
                         Promise.PRIORITY,
@@ -72,7 +111,7 @@ final class Progress {
                         atUs,
                         "at priority " + viewer.priority() + " it was left at " + viewer.committed()
                                 + ", though it could have had " + kbps + " and nothing had changed for "
-                                + (atUs - steadySinceUs) / 1_000_000 + " s, " + state.describeLoad(viewer));
+                                + (atUs - uplink.sinceUs) / 1_000_000 + " s, " + state.describeLoad(viewer));
                 return;
             }
         }

@@ -20,8 +20,8 @@ import tv.tiercast.checker.replay.Request;
 final class Refusals {
     private static final long KEPT_US = 10_000_000;
 
-    /** {@code lackedKbps} is how much more room the request needed, on the link that lacked most. */
-    private record Claim(Refused request, long lackedKbps, int requestsSent, long decidedAfterUs, long acceptedUs) {}
+    /** {@code lacked} is how much more room the request needed, on each link of its way. */
+    private record Claim(Refused request, ByLink lacked, int requestsSent, long decidedAfterUs, long acceptedUs) {}
 
     /** A request that may have been refused in a record that went by unseen, before {@code byUs}. */
     private record Hidden(Refused request, long byUs) {}
@@ -36,10 +36,9 @@ final class Refusals {
     }
 
     void remember(Refused request, PassedOver state, Commit commit) {
-        long lackedKbps = lackKbps(request, state);
         claims.add(new Claim(
                 request,
-                lackedKbps,
+                site.byLink(link -> request.viewer().isBehind(link.number()) ? lackKbps(request, state.on(link.number())) : 0),
                 requestsUpTo(request, commit.acceptedUs()),
                 commit.decidedAfterUs(),
                 commit.acceptedUs()));
@@ -85,11 +84,14 @@ final class Refusals {
     /** The most that the site may keep from this priority's requests, for higher ones that it has refused. */
     private ByLink kept(int priority, PassedOver state) {
         return site.byLink(link -> keptFrom(priority)
-                .filter(request -> request.viewer().isBehind(link.number()))
-                .mapToLong(request ->
-                        state.occupancy().on(link.number()).groupKbps(request.channel(), lowestKbps(request, state)))
-                .filter(kbps -> kbps <= state.budgets().kbps(link.number()))
+                .filter(request -> request.viewer().isBehind(link.number())
+                        && state.alongWayOf(request.viewer()).allMatch(each -> groupKbps(request, each) <= each.budgetKbps()))
+                .mapToLong(request -> groupKbps(request, state.on(link.number())))
                 .sum());
+    }
+
+    private static int groupKbps(Refused request, PassedOver link) {
+        return link.occupancy().groupKbps(request.channel(), lowestKbps(request, link));
     }
 
     /**
@@ -134,11 +136,11 @@ final class Refusals {
         }
     }
 
-    /** Only while the budget binds may a request be refused because {@code max_groups} would lower a higher priority. */
+    /** Only while a budget on its way binds may a request be refused because {@code max_groups} would lower a higher priority. */
     private boolean isAmple(Refused request, PassedOver state, long decidedAfterUs, long atUs) {
         ByLink wanted = state.occupancy().loads().with(kept(request.priority(), state), Long::sum);
         int highestKbps = state.occupancy().catalog().highestKbps();
-        return IntStream.range(0, wanted.links())
+        return request.viewer().way().stream()
                         .allMatch(link -> wanted.kbps(link) + highestKbps
                                 <= state.on(link).usableKbps())
                 && HigherClaims.most(site, Squeeze.LOWEST + 1, state, decidedAfterUs, atUs)
@@ -160,10 +162,7 @@ final class Refusals {
                 continue;
             }
             site.judge(Check.ROOM_OF_THE_REFUSED);
-            long wouldLackKbps = state.occupancy().without(lower, () -> lackKbps(claim.request, state));
-            boolean cameFree = wouldLackKbps <= 0 || wouldLackKbps < claim.lackedKbps;
-            if (cameFree
-                    && state.alongWayOf(viewer).anyMatch(link -> takeRoom(lower, claim.request, link))
+            if (state.alongWayOf(viewer).anyMatch(link -> takeRoom(lower, claim, link))
                     && couldEverFit(claim, state)) {
                 site.report(
                         Promise.PRIORITY,
@@ -179,11 +178,13 @@ final class Refusals {
         }
     }
 
-    private static boolean takeRoom(List<Placement> takers, Refused request, PassedOver link) {
+    private static boolean takeRoom(List<Placement> takers, Claim claim, PassedOver link) {
         LongSupplier floor = () -> link.occupancy().costKbps(Squeeze.EVERYONE);
-        LongSupplier lack = () -> lackOnKbps(request, link);
-        return floor.getAsLong() > link.occupancy().without(takers, floor)
-                && lack.getAsLong() > Math.max(0, link.occupancy().without(takers, lack));
+        LongSupplier lack = () -> lackKbps(claim.request, link);
+        long wouldLackKbps = link.occupancy().without(takers, lack);
+        boolean cameFree = wouldLackKbps <= 0 || wouldLackKbps < claim.lacked.kbps(link.occupancy().link());
+        return cameFree && floor.getAsLong() > link.occupancy().without(takers, floor)
+                && lack.getAsLong() > Math.max(0, wouldLackKbps);
     }
 
     /** The viewer's next request takes its place. */
@@ -206,15 +207,8 @@ final class Refusals {
                         <= link.budgetKbps());
     }
 
-    private static long lackKbps(Refused request, PassedOver state) {
-        return state.alongWayOf(request.viewer())
-                .mapToLong(link -> lackOnKbps(request, link))
-                .max()
-                .orElseThrow();
-    }
-
     /** Uplink alone. A group too many would make every other request look like a taking of its room. */
-    private static long lackOnKbps(Refused request, PassedOver link) {
+    private static long lackKbps(Refused request, PassedOver link) {
         return link.occupancy()
                         .costWithKbps(
                                 Squeeze.EVERYONE,

@@ -46,6 +46,12 @@ public final class Branches {
         return ONLY_THE_UPLINK;
     }
 
+    /** The links above one, up to the uplink. */
+    List<Integer> above(int link) {
+        List<Integer> way = wayOf(names.get(link));
+        return way.subList(1, way.size());
+    }
+
     /** What a forwarder says that each link may carry. One that it does not name may carry nothing. */
     ByLink budgets(long uplinkKbps, Map<String, Long> linksKbps) {
         return ByLink.of(

@@ -76,34 +76,24 @@ final class ChainFeed {
         commits.expectOpening(snapshot.getVersion());
         log.forEach(this::carry);
         takeFallback();
-        if (site.isInGap()
-                && site.links().stream()
-                        .anyMatch(link -> mayHaveCutUnseen(
-                                link, commits.budgetsAfter(decision).kbps(link.number())))) {
-            takeLowerings(snapshot);
+        if (site.isInGap()) {
+            UnseenCuts cuts = new UnseenCuts(site, commits, decision);
+            if (!cuts.isEmpty()) {
+                takeLowerings(snapshot, cuts);
+            }
         }
         open(decision);
     }
 
-    private void takeLowerings(SiteSnapshot opening) {
+    private void takeLowerings(SiteSnapshot opening, UnseenCuts cuts) {
         List<Placement> lowered = new ArrayList<>();
         commits.forEachPlace(opening, (viewer, to) -> {
             if (to.channel() == viewer.committed().channel()
-                    && to.kbps() < viewer.committed().kbps()) {
+                    && to.kbps() < viewer.committed().kbps() && cuts.mayHaveLowered(viewer)) {
                 lowered.add(CommitFeed.place(viewer, to, viewer.place(), false));
             }
         });
         commits.commit(Kind.FALLBACK, lowered);
-    }
-
-    /** The forwarder may have saved a cut in its last moment, which neither a watcher nor the controllers got. */
-    private boolean mayHaveCutUnseen(ReplayedLink link, long openingKbps) {
-        return link.caps().stream()
-                .anyMatch(cap -> cap.kbps() < link.assignedKbps()
-                        && cap.kbps() != openingKbps // the opening is judged by that one itself
-                        && cap.fromUs() <= commits.acceptedUs()
-                        && cap.untilUs() >= commits.undatedAfterUs()
-                        && cap.untilUs() <= commits.acceptedUs() + ReplayedSite.SETTLE_US);
     }
 
     /** A step that was stored, and that takes effect only through the opening, is judged as it was planned. */

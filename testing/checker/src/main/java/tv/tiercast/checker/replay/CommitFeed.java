@@ -211,7 +211,7 @@ final class CommitFeed {
     }
 
     /** It is the same object for as long as nothing changes, which rules rely on. */
-    private @Nullable Catalog catalog() {
+    @Nullable Catalog catalog() {
         site.forgetReplacedCatalogs(atUs);
         Catalog present = site.catalog(configVersion, atUs);
         if (!Objects.equals(present, whole) || own == null || !own.tiers().equals(tiers)) {

@@ -147,6 +147,11 @@ public final class ReplayedSite {
         return ByLink.of(links.size(), link -> kbps.applyAsLong(links.get(link)));
     }
 
+    /** The links above one, up to the uplink. */
+    public List<Integer> above(int link) {
+        return branches().above(link);
+    }
+
     Branches branches() {
         return branches;
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.checker.replay;
 
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
@@ -53,6 +54,10 @@ public final class ReplayedViewer {
     /** The links that it is behind, from its own up to the uplink. */
     public List<Integer> way() {
         return way;
+    }
+
+    public boolean isBehindAny(IntPredicate links) {
+        return way().stream().anyMatch(links::test);
     }
 
     public boolean isBehind(int link) {

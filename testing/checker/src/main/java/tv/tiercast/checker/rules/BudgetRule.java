@@ -20,11 +20,16 @@ import tv.tiercast.protocol.forwarder.Delivery;
 final class BudgetRule implements PromiseRule {
     private static final long KBPS_MICROS_PER_BYTE = 8_000;
 
+    private record Count(long bytes, long atUs) {}
+
     private final ReplayedSite site;
     private final ReplayedLink link;
     private final CarriedLimit carried;
     private final ReplayedTable table;
-    private @Nullable Counters lastCounters;
+    private @Nullable Count lastCount;
+    private long reckonedKbpsUs;
+    private long reckonedUs;
+    private long loadKbps;
     private long mostSinceCountersKbps;
     private long reportedVersion = -1;
 
@@ -55,6 +60,7 @@ final class BudgetRule implements PromiseRule {
     public void onStep(DeliveryStep step) {
         site.judge(isUplink() ? Check.LOAD : Check.LOAD_OF_A_BRANCH);
         mostSinceCountersKbps = Math.max(mostSinceCountersKbps, carried.kbpsAt(step.atUs()));
+        reckonUntil(step.atUs());
         if (link.assignedKbps() > link.budgetKbps()) {
             report(
                     step.atUs(),
@@ -65,32 +71,31 @@ final class BudgetRule implements PromiseRule {
 
     @Override
     public void onCounters(Counters counters, long atUs) {
-        if (!isUplink()) {
-            return; // a forwarder counts no other link
-        }
         site.judge(Check.COUNTERS);
-        if (counters.getLoadKbps() != table.loadKbps()) {
+        reckonUntil(atUs);
+        Count count = isUplink() ? new Count(counters.getSentBytes(), counters.getAtUs()) : new Count(reckonedKbpsUs / KBPS_MICROS_PER_BYTE, reckonedUs);
+        if (isUplink() && counters.getLoadKbps() != table.loadKbps()) {
             report(
                     atUs,
                     "its counters run at " + counters.getLoadKbps() + " kbit/s, but its groups cost "
                             + table.loadKbps());
         }
-        Counters last = lastCounters;
+        Count last = lastCount;
         if (last != null) {
-            long sentBytes = counters.getSentBytes() - last.getSentBytes();
+            long sentBytes = count.bytes - last.bytes;
             double allowedBytes =
-                    (double) mostSinceCountersKbps * (counters.getAtUs() - last.getAtUs()) / KBPS_MICROS_PER_BYTE;
+                    (double) mostSinceCountersKbps * (count.atUs - last.atUs) / KBPS_MICROS_PER_BYTE;
             if (sentBytes > allowedBytes + 1) {
                 report(atUs, "it sent " + sentBytes + " bytes while its budget allowed " + (long) allowedBytes);
             }
         }
-        lastCounters = counters;
+        lastCount = count;
         mostSinceCountersKbps = carried.kbpsAt(atUs);
     }
 
     @Override
     public void onGap(long atUs) {
-        lastCounters = null;
+        lastCount = null;
     }
 
     /** What was answered in_force is saved, so only a spoiled disk can bring back a higher budget. */
@@ -112,6 +117,13 @@ final class BudgetRule implements PromiseRule {
                     "its forwarder came back under a budget of " + foundKbps
                             + " kbit/s, though the declarations answered in_force allow " + mostKbps);
         }
+    }
+
+    /** A forwarder counts no bytes below its uplink, so a branch's are reckoned from the groups that its viewers hold. */
+    private void reckonUntil(long atUs) {
+        reckonedKbpsUs += lastCount == null ? 0 : loadKbps * Math.max(0, atUs - reckonedUs);
+        reckonedUs = Math.max(reckonedUs, atUs);
+        loadKbps = table.loadKbps(link.number());
     }
 
     private boolean isUplink() {

@@ -27,12 +27,12 @@ final class DeclaredRule implements PromiseRule {
     private final ReplayedLink link;
     private long decidedAfterUs = Long.MIN_VALUE / 2;
     private long reportedKbps = -1;
-    private ByLink assigned;
+    private long assignedKbps;
 
     DeclaredRule(ReplayedSite site, ReplayedLink link) {
         this.site = site;
         this.link = link;
-        this.assigned = site.byLink(ReplayedLink::assignedKbps);
+        this.assignedKbps = link.assignedKbps();
     }
 
     @Override
@@ -43,15 +43,13 @@ final class DeclaredRule implements PromiseRule {
     @Override
     public void onStep(DeliveryStep step) {
         ReplayedTable table = site.table();
-        boolean rose = link.assignedKbps() > assigned.kbps(link.number());
+        boolean rose = link.assignedKbps() > assignedKbps;
         if (!step.afterGap() && rose) {
             checkReading(step);
         }
-        boolean cuts = step.cutEarly()
-                || (table.budgets().isAnywhereBelow(assigned)
-                        && !rose
-                        && step.moves().stream().allMatch(move -> move.staysOnChannel() && !move.isUp()));
-        assigned = site.byLink(ReplayedLink::assignedKbps);
+        boolean cuts = link.budgetKbps() < assignedKbps
+                && (step.cutEarly() || step.moves().stream().allMatch(move -> move.staysOnChannel() && !move.isUp()));
+        assignedKbps = link.assignedKbps();
         if (step.afterGap() || cuts || table.version() == step.versionBefore()) {
             return;
         }

@@ -1,5 +1,7 @@
 package tv.tiercast.checker.rules;
 
+import tv.tiercast.checker.replay.ByLink;
+import tv.tiercast.checker.replay.Branches;
 import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 
 import java.util.ArrayList;
@@ -32,6 +34,8 @@ final class FavourRule implements PromiseRule {
             return new Favour(Math.min(priority, other.priority), Math.max(reserveKbps, other.reserveKbps));
         }
     }
+
+    private record Group(int channel, int kbps) {}
 
     private final ReplayedSite site;
     private @Nullable Catalog planned;
@@ -68,7 +72,7 @@ final class FavourRule implements PromiseRule {
             commit.placements().stream()
                     .filter(move -> move.to().isParked()
                             && !move.from().isParked()
-                            && hasNoNarrowerLink(move.viewer(), commit)
+                            && branchesHaveRoomFor(move.viewer(), commit.budgets(), catalog)
                             && hasOneLowestTier(move.to().channel(), catalog))
                     .findFirst()
                     .ifPresent(move -> report(
@@ -136,7 +140,7 @@ final class FavourRule implements PromiseRule {
             site.judge(Check.OWED_RESERVE);
             if (catalog.costKbps(channel.getChannel(), channel.getReserveKbps()) != 0
                     && site.table().viewers().stream()
-                            .noneMatch(viewer -> viewer.committed().isParked())) {
+                            .noneMatch(viewer -> viewer.committed().isParked() && branchesHaveRoomFor(viewer, site.table().budgets(), catalog))) {
                 report(
                         Promise.PRIORITY,
                         atUs,
@@ -178,9 +182,21 @@ final class FavourRule implements PromiseRule {
                         || lowestRates(tier.getChannel(), catalog).contains(tier.getKbps()));
     }
 
-    /** A reserved tier takes no room below the uplink. */
-    private static boolean hasNoNarrowerLink(ReplayedViewer viewer, Commit commit) {
-        return viewer.way().stream().allMatch(link -> commit.budgets().kbps(link) >= commit.budgetKbps());
+    /** A reserved tier takes no room below the uplink, so it is not to blame if the lowest tiers overfill a branch. */
+    private boolean branchesHaveRoomFor(ReplayedViewer parked, ByLink budgets, Catalog catalog) {
+        return !parked.isBehindAny(link -> link != Branches.UPLINK
+                && site.table().viewers().stream()
+                                .filter(viewer -> viewer.isBehind(link) && (viewer.committed().kbps() > 0 || viewer.equals(parked)))
+                                .map(viewer -> lowestGroup(viewer, catalog))
+                                .distinct()
+                                .mapToLong(group -> catalog.costKbps(link, group.channel, group.kbps))
+                                .sum()
+                        > budgets.kbps(link));
+    }
+
+    private static Group lowestGroup(ReplayedViewer viewer, Catalog catalog) {
+        int channel = viewer.committed().channel();
+        return new Group(channel, catalog.menu(channel, viewer.device()).lowestKbps());
     }
 
     /** Otherwise a device that cannot play it, or {@code max_groups}, may be what parks a viewer. */
