@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import tv.tiercast.testing.OpenBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -89,5 +90,19 @@ class TreeChainTest extends ScriptedChain {
         await(() -> LinkBudgets.effectiveKbps(forwarder.delivered().budget())[1] == 100);
         assertThat(LinkBudgets.configsOf(forwarder.delivered().budget()).get(0).getPutOff())
                 .isFalse();
+    }
+
+    /** The site cannot know of the ring's cut, so it mends that as soon as it hears. */
+    @Test
+    void aBranchsEarlyCutKeepsTheRingWithinADeclarationThatIsOnItsWay() {
+        owner.hearsControllers = false;
+        long revision = shard.declare(10_000);
+        site.readLink("east", 5_000);
+        await(() -> tv.kbps == 4_500);
+
+        OpenBug.breaks("A branch's cut overfills a link above it.", () -> assertThat(forwarder.delivered().loadKbps()).isLessThanOrEqualTo(10_000));
+        owner.hearsControllers = true;
+        await(() -> shard.keeper.isInForce(revision));
+        assertThat(forwarder.delivered().loadKbps()).isLessThanOrEqualTo(10_000);
     }
 }

@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.core.link.LinkState;
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tv.tiercast.core.plan.TreeSite.link;
@@ -106,6 +108,58 @@ class TreeOfLinksTest {
         assertThat(site.kbps(1)).isEqualTo(1_200);
         site.run(8_000);
         assertThat(site.kbps(1)).isEqualTo(6_000);
+    }
+
+    @Test
+    void aLoweredViewerRidesATierOfTheRingOnlyIfNobodyWaitsForThatRoomOnItsBranch() {
+        tree.join(1, "west", 1, CRITICAL);
+        tree.join(2, "west", 2, CRITICAL);
+        waitsInSilence(tree, 3, 2, 1_200, 9_000);
+        site.submit(List.of(TreeSite.behind("east", site.request(4, 1, "tv", BASIC, LinkState.of(3_000, 0)))));
+        tree.read("", 16_200);
+        site.report(4, TestSite.FAST);
+        site.takeSurvey();
+        assertThat(site.kbps(4)).isEqualTo(3_000);
+
+        tree.join(5, "west", 3, CRITICAL);
+
+        assertThat(site.kbps(4)).isEqualTo(1_200);
+    }
+
+    @Test
+    void aRiderGoesBackWhenTheNewcomerThatItRodeWithMovesOn() {
+        TreeSite few = new TreeSite(SmallLineups.lineup(2, LADDER, LADDER), 42_000, List.of(link("east", "", 40_000), link("west", "", 40_000)));
+        few.join(1, "west", 1, CRITICAL);
+        waitsInSilence(few, 2, 2, 1_200, 13_200);
+        few.site.submit(List.of(TreeSite.behind("east", few.site.request(3, 1, "tv", BASIC, LinkState.of(1_200, 0)))));
+        few.site.report(3, LinkState.of(3_000, 0));
+        few.site.takeSurvey();
+
+        few.join(4, "east", 1, CRITICAL);
+
+        assertThat(List.of(few.site.kbps(3), few.site.kbps(4))).containsExactly(1_200, 6_000);
+    }
+
+    /** The tablet cannot play the cheapest tier, so lowering it frees nothing. */
+    @Test
+    void aRaiseLeavesClaimedRoomWhereDevicesHaveDifferentLowestTiers() {
+        TreeSite odd = new TreeSite(SmallLineups.twoCodecs(4, 3), 42_000, List.of(link("east", "", 40_000)));
+        waitsInSilence(odd, 1, 1, 600, 2_600);
+        odd.site.submit(List.of(TreeSite.behind("east", odd.site.request(2, 2, "tablet", BASIC, TestSite.FAST))));
+
+        odd.join(3, "east", 3, STANDARD);
+
+        assertThat(List.of(odd.site.kbps(2), odd.site.kbps(3))).containsExactly(900, 600);
+    }
+
+    /** A premium viewer in the east is cut, and cannot be raised when the room is back and the hold is over. */
+    private static void waitsInSilence(TreeSite tree, long viewer, int channel, long cutKbps, long laterKbps) {
+        tree.join(viewer, "east", channel, PREMIUM);
+        tree.read("east", cutKbps);
+        tree.site.report(viewer, LinkState.NONE);
+        tree.site.takeSurvey();
+        tree.read("east", laterKbps);
+        tree.site.run(10_000);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package tv.tiercast.checker;
 
+import tv.tiercast.protocol.forwarder.Counters;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -188,6 +189,11 @@ final class Story {
 
     Story reportsWithin(long viewer, ReportBounds.Builder bounds) {
         return site(SiteEvent.newBuilder().setViewer(viewer).setBounds(bounds));
+    }
+
+    /** The forwarder's counters. They are of the uplink alone. */
+    Story counts(long loadKbps) {
+        return site(SiteEvent.newBuilder().setCounters(Counters.newBuilder().setAtUs(nowUs).setLoadKbps(loadKbps)));
     }
 
     /** Its link is ample, but no report arrives. */
@@ -455,6 +461,10 @@ final class Story {
 
     /** A cut for 10 s. */
     Story plans(long kbps, int startS) {
+        return plans("", kbps, startS);
+    }
+
+    Story plans(String link, long kbps, int startS) {
         Declaration.Builder cut = Declaration.newBuilder()
                 .setSource("works")
                 .setKbps(kbps)
@@ -463,7 +473,7 @@ final class Story {
                 .setStart(PlannedStart.getDefaultInstance());
         run(RunEvent.newBuilder()
                 .setDeclarationSent(
-                        DeclarationSent.newBuilder().setDeclaration(cut).setStartsUs(startS * 1_000_000L)));
+                        DeclarationSent.newBuilder().setLink(link).setDeclaration(cut).setStartsUs(startS * 1_000_000L)));
         return run(RunEvent.newBuilder()
                 .setDeclarationAnswered(DeclarationAnswered.newBuilder()
                         .setSource("works")

@@ -31,8 +31,7 @@ final class GiveWay {
         }
         // A shared stream takes all its boxes along.
         return Arrays.stream(plan.harmSince(mark), 0, keptLevel + 1).allMatch(harm -> harm == 0)
-                && IntStream.range(0, plan.tree.size()).noneMatch(plan::isOver)
-                && plan.channels.stream().noneMatch(channel -> isCrowded(channel.uplink, plan));
+                && plan.fits();
     }
 
     private static boolean isCrowded(LinkFeed uplink, TreePlan plan) {

@@ -101,6 +101,11 @@ final class LinkFeed {
         return cohorts;
     }
 
+    /** Whether it carries a tier for somebody who does not just ride along. */
+    boolean hasOwnerOf(int tier) {
+        return cohorts(tier) > 0 && behind.stream().anyMatch(cohort -> cohort.tier == tier && !cohort.isRiding());
+    }
+
     int costKbps(int tiers) {
         int kbps = 0;
         for (int rest = tiers; rest != 0; rest &= rest - 1) {

@@ -44,6 +44,16 @@ final class LinkRoom {
         return isHeld() ? Math.min(kbps, capsKbps[link]) : kbps;
     }
 
+    /**
+     * What a rank's step may bring the {@link TreePlan#leastKbps least} of each link to; empty if nothing is claimed. A floor is only a
+     * bound on that, so a step that is within {@link #limitKbps} may still take claimed room.
+     */
+    long[] mostLeastKbps(TreePlan plan, int rank) {
+        long[] kbps = new long[claimedKbps.length];
+        Arrays.setAll(kbps, link -> claimedKbps[link] == 0 ? Long.MAX_VALUE : Math.max(plan.budgetKbps(link) - claimedKbps[link], plan.leastKbps(link, rank)));
+        return kbps;
+    }
+
     /** What a step may bring each link to; empty if no link is held. Nobody is lowered for a hold, so it spends only what is free. */
     long[] mostLoadsKbps(TreePlan plan) {
         long[] kbps = isHeld() ? new long[capsKbps.length] : NONE;

@@ -35,7 +35,7 @@ final class TreeAdmission {
         this.plan = plan;
         this.shedding = shedding;
         this.raising = raising;
-        this.claims = new TreeClaims(plan, shedding);
+        this.claims = new TreeClaims(plan);
         this.holds = holds;
         this.draft = draft;
     }

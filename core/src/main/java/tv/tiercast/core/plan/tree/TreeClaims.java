@@ -15,11 +15,9 @@ import tv.tiercast.protocol.ledger.Reservation;
 /** The room on each link that lower priorities must leave, since a higher one waits for it. */
 final class TreeClaims {
     private final TreePlan plan;
-    private final TreeShedding shedding;
 
-    TreeClaims(TreePlan plan, TreeShedding shedding) {
+    TreeClaims(TreePlan plan) {
         this.plan = plan;
-        this.shedding = shedding;
     }
 
     /**
@@ -33,7 +31,7 @@ final class TreeClaims {
             int mark = plan.mark();
             long[] beforeKbps = new long[claimsKbps.length];
             Arrays.setAll(beforeKbps, link -> plan.leastKbps(link, rank - 1));
-            TreeRaising raising = new TreeRaising(plan, shedding);
+            TreeRaising raising = new TreeRaising(plan, TreeShedding.withoutRides(plan));
             plan.countClaims(true);
             for (int higher = 0; higher < rank; higher++) {
                 addLargestSteps(higher, claimsKbps);

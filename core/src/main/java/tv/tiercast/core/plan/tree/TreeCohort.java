@@ -91,6 +91,11 @@ final class TreeCohort {
         return tier == Preference.PARKED ? 0 : feed.channel.ladder.kbps(tier);
     }
 
+    /** Whether it has been put above the tier that it is entitled to, so as to share a group. */
+    boolean isRiding() {
+        return entitled != Preference.PARKED && tier > entitled && stream == null;
+    }
+
     boolean isMoved() {
         return !gone && kbps() != heldKbps;
     }

@@ -1,5 +1,10 @@
 package tv.tiercast.core.plan.tree;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.LinkedHashMap;
+import java.util.Collection;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -42,6 +47,9 @@ final class TreePlan {
 
     private final List<Move> moves = new ArrayList<>();
     private long versions;
+
+    /** As they were at the first ride of this record. */
+    private int @Nullable [] wantingRanks;
 
     /** @param tree that of the budget */
     TreePlan(LinkTree tree, Budget budget, Lineup lineup, int expectedViewers) {
@@ -193,6 +201,7 @@ final class TreePlan {
     /** Starts a record. */
     void forgetMoves() {
         moves.clear();
+        wantingRanks = null;
         countFloors();
     }
 
@@ -324,8 +333,35 @@ final class TreePlan {
         return kbps;
     }
 
+    /** Whether a tier is above a cohort's own, and is carried just for such riders on a link where a higher priority may want more. */
+    boolean ridesPastWaiting(TreeCohort cohort, int tier) {
+        for (LinkFeed feed = cohort.feed; tier > cohort.entitled && feed != null && !feed.hasOwnerOf(tier); feed = feed.above) {
+            wantingRanks = wantingRanks == null ? firstWantingRanks() : wantingRanks;
+            if (wantingRanks[feed.link] < cohort.rank) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The cohorts that this record has put above their own tiers. */
+    Collection<List<TreeCohort>> ridersByGroup() {
+        return moves.stream()
+                .map(Move::cohort)
+                .filter(TreeCohort::isRiding)
+                .distinct()
+                .collect(Collectors.groupingBy(rider -> List.of(rider.feed.channel.ladder.number(), rider.tier), LinkedHashMap::new, Collectors.toList()))
+                .values();
+    }
+
+    /** Whether every link is within its budget, and every channel within max_groups. */
+    boolean fits() {
+        return IntStream.range(0, tree.size()).noneMatch(this::isOver)
+                && channels.stream().allMatch(channel -> Integer.bitCount(channel.uplink.tiers()) <= maxGroups);
+    }
+
     /** By link, the first rank behind it that may want a better tier. */
-    int[] firstWantingRanks() {
+    private int[] firstWantingRanks() {
         int[] ranks = new int[tree.size()];
         Arrays.fill(ranks, Priorities.COUNT);
         for (FedChannel channel : channels) {

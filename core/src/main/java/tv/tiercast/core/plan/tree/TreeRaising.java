@@ -45,6 +45,8 @@ final class TreeRaising {
     private int level;
     private int rank;
     private boolean offered;
+    private boolean wantsRides;
+    private boolean ridesWeighed;
     private @Nullable TreeCohort only;
     private LinkRoom room = LinkRoom.ALL;
 
@@ -65,11 +67,23 @@ final class TreeRaising {
 
     /** Resumes the parked, and gives back what viewers are entitled to, until nobody can have more of that. */
     void restore() {
+        shedding.takeBackRides();
         int unchanged = 0;
         for (int next = 0; unchanged < Levels.COUNT; next = (next + 1) % Levels.COUNT) {
-            boolean any = next != Levels.ABOVE_LINK && raise(next, plan.channels, false, null, LinkRoom.ALL);
-            unchanged = any ? 0 : unchanged + 1;
+            unchanged = next != Levels.ABOVE_LINK && restore(next) ? 0 : unchanged + 1;
         }
+    }
+
+    /** A tier above a viewer's own may be all that has room. That is an offer in all but name, so it leaves what is claimed. */
+    private boolean restore(int atLevel) {
+        wantsRides = false;
+        boolean any = raise(atLevel, plan.channels, false, null, LinkRoom.ALL);
+        if (wantsRides) {
+            ridesWeighed = true;
+            any |= raise(atLevel, plan.channels, false, null, LinkRoom.ALL.beside(new TreeClaims(plan).aboveKbps(rank)));
+            ridesWeighed = false;
+        }
+        return any;
     }
 
     /** Offers room to a rank's viewers that have a picture, and returns whether any has gained. */
@@ -258,13 +272,18 @@ final class TreeRaising {
 
     private boolean take(Step step) {
         int mark = plan.mark();
-        long[] mostKbps = room.mostLoadsKbps(plan);
         List<TreeCohort> gainers = new ArrayList<>();
         for (TreeCohort cohort : step.whole ? step.feed.behind : step.feed.own) {
             if ((wanted(cohort) >> step.tier & 1) != 0) {
                 gainers.add(cohort);
             }
         }
+        if (!offered && !ridesWeighed && level > Levels.LAST_PARKING && gainers.stream().anyMatch(cohort -> plan.ridesPastWaiting(cohort, step.tier))) {
+            wantsRides = true;
+            return false;
+        }
+        long[] mostKbps = room.mostLoadsKbps(plan);
+        long[] mostLeastKbps = room.mostLeastKbps(plan, rank);
         gainers.forEach(cohort -> plan.move(cohort, step.tier, false));
         int raised = plan.mark();
         boolean lowersEquals = level > Levels.LAST_PARKING && sharesOutGroups(step.feed, step.whole);
@@ -277,6 +296,9 @@ final class TreeRaising {
         }
         for (int link = 0; link < mostKbps.length && lacking == TreeShedding.FITS; link++) {
             lacking = plan.loadKbps(link) > mostKbps[link] ? link : lacking;
+        }
+        for (int link = 0; link < mostLeastKbps.length && lacking == TreeShedding.FITS; link++) {
+            lacking = mostLeastKbps[link] != Long.MAX_VALUE && plan.leastKbps(link, rank) > mostLeastKbps[link] ? link : lacking;
         }
         if (lacking == TreeShedding.FITS && plan.isBetterThanAt(mark)) {
             return true;

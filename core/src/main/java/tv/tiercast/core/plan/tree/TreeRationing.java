@@ -170,7 +170,7 @@ public final class TreeRationing {
 
     /** One rank's moves can make another's step cheaper, so it goes round until nobody gains. */
     private void offerAll(List<FedChannel> channels) {
-        TreeClaims claims = new TreeClaims(plan, shedding);
+        TreeClaims claims = new TreeClaims(plan);
         for (int rank = 0, unchanged = 0; unchanged < Priorities.COUNT; rank = (rank + 1) % Priorities.COUNT) {
             int offeredRank = rank;
             LinkRoom room = LinkRoom.under(plan, link -> holds.raisingCapKbps(plan.tree, link, offeredRank));

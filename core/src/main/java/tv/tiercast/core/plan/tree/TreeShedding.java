@@ -52,8 +52,7 @@ final class TreeShedding {
 
     private final TreePlan plan;
 
-    /** As they were at the first ride of this record. */
-    private int @Nullable [] wantingRanks;
+    private final boolean raisesAnyone;
 
     // Of the feed that is being looked at, by the tier that its viewers have.
     private final double[][] lossByTierAndRank = new double[Ladder.MAX_TIERS][Ladder.MAX_TIERS * Priorities.COUNT];
@@ -67,7 +66,17 @@ final class TreeShedding {
     private @Nullable Step bestCrowding;
 
     TreeShedding(TreePlan plan) {
+        this(plan, true);
+    }
+
+    private TreeShedding(TreePlan plan, boolean raisesAnyone) {
         this.plan = plan;
+        this.raisesAnyone = raisesAnyone;
+    }
+
+    /** For a trial of what viewers wait for. Nobody waits for a ride, though it may leave a higher priority on a dearer tier. */
+    static TreeShedding withoutRides(TreePlan plan) {
+        return new TreeShedding(plan, false);
     }
 
     /** Fits the whole plan, whoever that harms. */
@@ -162,7 +171,7 @@ final class TreeShedding {
 
     /** Makes a step, unless it overfills a link below its own, or spends room there that a higher priority may wait for. */
     private boolean tryMove(Step step, boolean regrouped) {
-        if (step.to > step.from && ridesPastWaiting(step)) {
+        if (step.to > step.from && (!raisesAnyone || ridesPastWaiting(step))) {
             return false;
         }
         int mark = plan.mark();
@@ -175,17 +184,20 @@ final class TreeShedding {
     }
 
     private boolean ridesPastWaiting(Step step) {
-        for (TreeCohort cohort : step.feed.behind) {
-            for (LinkFeed feed = cohort.feed;
-                    cohort.tier == step.from && feed != null && feed.cohorts(step.to) == 0;
-                    feed = feed.above) {
-                wantingRanks = wantingRanks == null ? plan.firstWantingRanks() : wantingRanks;
-                if (wantingRanks[feed.link] < cohort.rank) {
-                    return true;
+        return step.feed.behind.stream().anyMatch(cohort -> cohort.tier == step.from && plan.ridesPastWaiting(cohort, step.to));
+    }
+
+    /** Puts riders back, where that fits, if those whom they rode with have moved on and left them in room that is waited for. */
+    void takeBackRides() {
+        for (List<TreeCohort> riders : plan.ridersByGroup()) {
+            if (riders.stream().anyMatch(rider -> plan.ridesPastWaiting(rider, rider.tier))) {
+                int mark = plan.mark();
+                riders.forEach(rider -> plan.move(rider, rider.entitled, false));
+                if (!plan.fits()) {
+                    plan.undo(mark);
                 }
             }
         }
-        return false;
     }
 
     private static boolean mayAddBelow(LinkFeed feed, int from, int to) {

@@ -349,6 +349,14 @@ public final class PriorityRule implements PromiseRule {
         return Math.max(heardKbps, viewer.lowestKbpsSince(forgottenUs));
     }
 
+    /** A higher tier that the ring carries anyway is not free on a branch, and may not have the room that is waited for there. */
+    private PassedOver besideClaimsOnBranches(ReplayedViewer viewer, Commit commit, PassedOver state) {
+        ByLink claimed = HigherClaims.most(site, state.occupancy().priorityOf(viewer), state, commit.decidedAfterUs(), commit.acceptedUs());
+        return state.under(ByLink.of(claimed.links(), link -> link == Branches.UPLINK
+                ? state.budgets().kbps(link)
+                : Math.max(state.budgets().kbps(link) - claimed.kbps(link), state.occupancy().on(link).costKbps(state.squeezeFor(viewer)))));
+    }
+
     private void checkLowerings(Commit commit, PassedOver after) {
         long forgottenUs =
                 commit.kind() == Commit.Kind.OPENING ? site.forgottenSinceUs(commit.acceptedUs()) : History.NEVER_US;
@@ -378,6 +386,9 @@ public final class PriorityRule implements PromiseRule {
                 site.judge(Check.LOWERING_ON_A_BRANCH);
             }
             int kbps = after.tierKbps(viewer, ceiling);
+            if (kbps > presentKbps) {
+                kbps = besideClaimsOnBranches(viewer, commit, after).tierKbps(viewer, ceiling);
+            }
             if (kbps != 0) {
                 site.report(
                         PRIORITY,

@@ -110,7 +110,7 @@ final class Refusals {
                 : Squeeze.below(request.priority() - 1);
         long costKbps = state.occupancy().costWithKbps(squeeze, viewer, request.channel(), lowestKbps);
         Predicate<PassedOver> fits = room -> costKbps <= room.budgetKbps()
-                && room.occupancy().fitsTree(squeeze, viewer, request.channel(), lowestKbps, room.budgets()::kbps);
+                && room.occupancy().fitsTree(squeeze, viewer, request.channel(), lowestKbps, link -> (viewer.isBehind(link) ? room : state).budgets().kbps(link));
         PassedOver unkept = state.less(kept(request.priority(), state));
         if (!fits.test(unkept)) {
             if (isAmple(request, state, decidedAfterUs, atUs)) {
