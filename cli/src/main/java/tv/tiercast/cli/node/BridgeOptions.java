@@ -210,8 +210,9 @@ final class BridgeOptions {
     static String requireBridgePort(String port) {
         String name = PackedPorts.interfaceOf(port);
         if (!name.equals(port) && port.chars().skip(name.length()).noneMatch(Character::isLetter)) {
-            throw new BadInputException("'" + port + "' cannot name an interface, which has no slash, nor a home behind one,"
-                    + " which has a letter after it, as in olt1/home17");
+            throw new BadInputException(
+                    "'" + port + "' cannot name an interface, which has no slash, nor a home behind one,"
+                            + " which has a letter after it, as in olt1/home17");
         }
         LinuxBridge.requireName(name);
         return PackedPorts.requirePort(port);

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tv.tiercast.forwarder.linux.LinuxBridge;
 import tv.tiercast.protocol.ports.PortRow;
 import tv.tiercast.runtime.BadInputException;
 
@@ -33,7 +32,9 @@ class CentralPortsTest {
         CentralPorts ports = new CentralPorts(data, BridgeOptions::requireBridgePort);
         ports.take(0, rows(1, "p1"));
         for (String name : List.of("ge-0/0/1", "Gi0/1", "1/1/1", "xe-0/0/0:1.100", "olt1/", "GigabitEthernet0/home1")) {
-            assertThatThrownBy(() -> ports.take(0, rows(1, name))).isInstanceOf(BadInputException.class).hasMessageContaining("cannot name an interface");
+            assertThatThrownBy(() -> ports.take(0, rows(1, name)))
+                    .isInstanceOf(BadInputException.class)
+                    .hasMessageContaining("cannot name an interface");
         }
         assertThat(ports.of(0).ports()).isEqualTo(Map.of(1L, "p1"));
         assertThat(ports.of(1).ports()).isEmpty();

@@ -274,7 +274,8 @@ final class ChainJudge {
 
     private void judgeBudget(Install install, Ledger before, Ledger after) {
         require(
-                isWithin(LinkKbps.carriedBy(after), sentUnder.get(install)) || (isCut(before, after) && !growsPast(sentUnder.get(install), before, after)),
+                isWithin(LinkKbps.carriedBy(after), sentUnder.get(install))
+                        || (isCut(before, after) && !growsPast(sentUnder.get(install), before, after)),
                 "installed above the link's reading",
                 after.version());
         boolean superseded = after.budget().getRevision() > inForceRevision;

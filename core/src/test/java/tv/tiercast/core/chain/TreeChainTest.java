@@ -1,6 +1,5 @@
 package tv.tiercast.core.chain;
 
-import tv.tiercast.testing.OpenBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.lineup.LinkTerms;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.testing.OpenBug;
 
 /** A running site gets the branches east and west. The TV is behind east, and the newcomer behind west. */
 class TreeChainTest extends ScriptedChain {
@@ -100,7 +100,9 @@ class TreeChainTest extends ScriptedChain {
         site.readLink("east", 5_000);
         await(() -> tv.kbps == 4_500);
 
-        OpenBug.breaks("A branch's cut overfills a link above it.", () -> assertThat(forwarder.delivered().loadKbps()).isLessThanOrEqualTo(10_000));
+        OpenBug.breaks(
+                "A branch's cut overfills a link above it.",
+                () -> assertThat(forwarder.delivered().loadKbps()).isLessThanOrEqualTo(10_000));
         owner.hearsControllers = true;
         await(() -> shard.keeper.isInForce(revision));
         assertThat(forwarder.delivered().loadKbps()).isLessThanOrEqualTo(10_000);

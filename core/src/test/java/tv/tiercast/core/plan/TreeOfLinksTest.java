@@ -1,11 +1,10 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.core.link.LinkState;
-import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tv.tiercast.core.plan.TreeSite.link;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -128,7 +128,10 @@ class TreeOfLinksTest {
 
     @Test
     void aRiderGoesBackWhenTheNewcomerThatItRodeWithMovesOn() {
-        TreeSite few = new TreeSite(SmallLineups.lineup(2, LADDER, LADDER), 42_000, List.of(link("east", "", 40_000), link("west", "", 40_000)));
+        TreeSite few = new TreeSite(
+                SmallLineups.lineup(2, LADDER, LADDER),
+                42_000,
+                List.of(link("east", "", 40_000), link("west", "", 40_000)));
         few.join(1, "west", 1, CRITICAL);
         waitsInSilence(few, 2, 2, 1_200, 13_200);
         few.site.submit(List.of(TreeSite.behind("east", few.site.request(3, 1, "tv", BASIC, LinkState.of(1_200, 0)))));

@@ -1,6 +1,5 @@
 package tv.tiercast.checker;
 
-import tv.tiercast.protocol.forwarder.Counters;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,6 +31,7 @@ import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.Policy;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Holding;
@@ -193,7 +193,8 @@ final class Story {
 
     /** The forwarder's counters. They are of the uplink alone. */
     Story counts(long loadKbps) {
-        return site(SiteEvent.newBuilder().setCounters(Counters.newBuilder().setAtUs(nowUs).setLoadKbps(loadKbps)));
+        return site(SiteEvent.newBuilder()
+                .setCounters(Counters.newBuilder().setAtUs(nowUs).setLoadKbps(loadKbps)));
     }
 
     /** Its link is ample, but no report arrives. */
@@ -472,8 +473,10 @@ final class Story {
                 .setLastsMs(10_000)
                 .setStart(PlannedStart.getDefaultInstance());
         run(RunEvent.newBuilder()
-                .setDeclarationSent(
-                        DeclarationSent.newBuilder().setLink(link).setDeclaration(cut).setStartsUs(startS * 1_000_000L)));
+                .setDeclarationSent(DeclarationSent.newBuilder()
+                        .setLink(link)
+                        .setDeclaration(cut)
+                        .setStartsUs(startS * 1_000_000L)));
         return run(RunEvent.newBuilder()
                 .setDeclarationAnswered(DeclarationAnswered.newBuilder()
                         .setSource("works")

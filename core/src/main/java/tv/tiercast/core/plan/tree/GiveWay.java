@@ -1,7 +1,6 @@
 package tv.tiercast.core.plan.tree;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.core.plan.solve.Preference;
@@ -30,8 +29,7 @@ final class GiveWay {
             }
         }
         // A shared stream takes all its boxes along.
-        return Arrays.stream(plan.harmSince(mark), 0, keptLevel + 1).allMatch(harm -> harm == 0)
-                && plan.fits();
+        return Arrays.stream(plan.harmSince(mark), 0, keptLevel + 1).allMatch(harm -> harm == 0) && plan.fits();
     }
 
     private static boolean isCrowded(LinkFeed uplink, TreePlan plan) {

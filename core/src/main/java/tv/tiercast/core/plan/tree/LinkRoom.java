@@ -50,7 +50,11 @@ final class LinkRoom {
      */
     long[] mostLeastKbps(TreePlan plan, int rank) {
         long[] kbps = new long[claimedKbps.length];
-        Arrays.setAll(kbps, link -> claimedKbps[link] == 0 ? Long.MAX_VALUE : Math.max(plan.budgetKbps(link) - claimedKbps[link], plan.leastKbps(link, rank)));
+        Arrays.setAll(
+                kbps,
+                link -> claimedKbps[link] == 0
+                        ? Long.MAX_VALUE
+                        : Math.max(plan.budgetKbps(link) - claimedKbps[link], plan.leastKbps(link, rank)));
         return kbps;
     }
 

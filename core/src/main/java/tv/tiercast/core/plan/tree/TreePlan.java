@@ -1,17 +1,17 @@
 package tv.tiercast.core.plan.tree;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.LinkedHashMap;
-import java.util.Collection;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Copies;
 import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.LinkTree;
@@ -335,7 +335,9 @@ final class TreePlan {
 
     /** Whether a tier is above a cohort's own, and is carried just for such riders on a link where a higher priority may want more. */
     boolean ridesPastWaiting(TreeCohort cohort, int tier) {
-        for (LinkFeed feed = cohort.feed; tier > cohort.entitled && feed != null && !feed.hasOwnerOf(tier); feed = feed.above) {
+        for (LinkFeed feed = cohort.feed;
+                tier > cohort.entitled && feed != null && !feed.hasOwnerOf(tier);
+                feed = feed.above) {
             wantingRanks = wantingRanks == null ? firstWantingRanks() : wantingRanks;
             if (wantingRanks[feed.link] < cohort.rank) {
                 return true;
@@ -350,7 +352,10 @@ final class TreePlan {
                 .map(Move::cohort)
                 .filter(TreeCohort::isRiding)
                 .distinct()
-                .collect(Collectors.groupingBy(rider -> List.of(rider.feed.channel.ladder.number(), rider.tier), LinkedHashMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(
+                        rider -> List.of(rider.feed.channel.ladder.number(), rider.tier),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
                 .values();
     }
 

@@ -80,7 +80,8 @@ final class TreeRaising {
         boolean any = raise(atLevel, plan.channels, false, null, LinkRoom.ALL);
         if (wantsRides) {
             ridesWeighed = true;
-            any |= raise(atLevel, plan.channels, false, null, LinkRoom.ALL.beside(new TreeClaims(plan).aboveKbps(rank)));
+            any |= raise(
+                    atLevel, plan.channels, false, null, LinkRoom.ALL.beside(new TreeClaims(plan).aboveKbps(rank)));
             ridesWeighed = false;
         }
         return any;
@@ -278,7 +279,10 @@ final class TreeRaising {
                 gainers.add(cohort);
             }
         }
-        if (!offered && !ridesWeighed && level > Levels.LAST_PARKING && gainers.stream().anyMatch(cohort -> plan.ridesPastWaiting(cohort, step.tier))) {
+        if (!offered
+                && !ridesWeighed
+                && level > Levels.LAST_PARKING
+                && gainers.stream().anyMatch(cohort -> plan.ridesPastWaiting(cohort, step.tier))) {
             wantsRides = true;
             return false;
         }
@@ -298,7 +302,9 @@ final class TreeRaising {
             lacking = plan.loadKbps(link) > mostKbps[link] ? link : lacking;
         }
         for (int link = 0; link < mostLeastKbps.length && lacking == TreeShedding.FITS; link++) {
-            lacking = mostLeastKbps[link] != Long.MAX_VALUE && plan.leastKbps(link, rank) > mostLeastKbps[link] ? link : lacking;
+            lacking = mostLeastKbps[link] != Long.MAX_VALUE && plan.leastKbps(link, rank) > mostLeastKbps[link]
+                    ? link
+                    : lacking;
         }
         if (lacking == TreeShedding.FITS && plan.isBetterThanAt(mark)) {
             return true;

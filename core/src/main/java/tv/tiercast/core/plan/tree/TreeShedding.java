@@ -184,7 +184,8 @@ final class TreeShedding {
     }
 
     private boolean ridesPastWaiting(Step step) {
-        return step.feed.behind.stream().anyMatch(cohort -> cohort.tier == step.from && plan.ridesPastWaiting(cohort, step.to));
+        return step.feed.behind.stream()
+                .anyMatch(cohort -> cohort.tier == step.from && plan.ridesPastWaiting(cohort, step.to));
     }
 
     /** Puts riders back, where that fits, if those whom they rode with have moved on and left them in room that is waited for. */

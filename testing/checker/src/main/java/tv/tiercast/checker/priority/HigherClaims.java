@@ -52,7 +52,8 @@ final class HigherClaims {
                 boolean better = kbps > place.kbps() || menu.score(kbps, lossPpm) > present;
                 if (better && option && state.alongWayOf(viewer).allMatch(each -> mayFit(viewer, kbps, each))) {
                     for (int each : viewer.way()) {
-                        firstClaimant[each] = Math.min(firstClaimant[each], state.occupancy().priorityOf(viewer));
+                        firstClaimant[each] =
+                                Math.min(firstClaimant[each], state.occupancy().priorityOf(viewer));
                         wantedKbps[each] += groups.add(List.of(each, place.channel(), kbps))
                                 ? state.occupancy().on(each).groupKbps(place.channel(), kbps)
                                 : 0;
@@ -61,14 +62,17 @@ final class HigherClaims {
                 }
             }
         }
-        return ByLink.of(wantedKbps.length, each -> wantedKbps[each] + displacedKbps(site, each, priority, state, wantedKbps, firstClaimant));
+        return ByLink.of(
+                wantedKbps.length,
+                each -> wantedKbps[each] + displacedKbps(site, each, priority, state, wantedKbps, firstClaimant));
     }
 
     /**
      * Those who give way on a full branch may leave a group that higher priorities keep on a link above. That link then needs room for
      * their lowest tiers too.
      */
-    private static long displacedKbps(ReplayedSite site, int link, int priority, PassedOver state, long[] wantedKbps, int[] firstClaimant) {
+    private static long displacedKbps(
+            ReplayedSite site, int link, int priority, PassedOver state, long[] wantedKbps, int[] firstClaimant) {
         if (wantedKbps.length == 1 || firstClaimant[link] >= priority) {
             return 0;
         }
@@ -78,7 +82,8 @@ final class HigherClaims {
         Set<List<Integer>> lowest = new HashSet<>();
         for (ReplayedViewer viewer : site.table().viewers()) {
             Place place = viewer.committed();
-            int lowestKbps = place.kbps() == 0 ? 0 : here.menu(viewer, place.channel()).lowestKbps();
+            int lowestKbps =
+                    place.kbps() == 0 ? 0 : here.menu(viewer, place.channel()).lowestKbps();
             if (viewer.isBehind(link) && place.kbps() > lowestKbps) {
                 int own = here.priorityOf(viewer);
                 if (own < priority) {
@@ -86,12 +91,16 @@ final class HigherClaims {
                 }
                 if (viewer.isBehindAny(below -> site.above(below).contains(link)
                         && firstClaimant[below] < own
-                        && loads.kbps(below) + wantedKbps[below] > state.budgets().kbps(below))) {
+                        && loads.kbps(below) + wantedKbps[below]
+                                > state.budgets().kbps(below))) {
                     lowest.add(List.of(place.channel(), lowestKbps));
                 }
             }
         }
-        return lowest.stream().filter(group -> keptChannels.contains(group.get(0))).mapToLong(group -> here.groupKbps(group.get(0), group.get(1))).sum();
+        return lowest.stream()
+                .filter(group -> keptChannels.contains(group.get(0)))
+                .mapToLong(group -> here.groupKbps(group.get(0), group.get(1)))
+                .sum();
     }
 
     private static boolean mayFit(ReplayedViewer viewer, int kbps, PassedOver link) {

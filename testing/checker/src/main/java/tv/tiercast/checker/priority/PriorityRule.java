@@ -1,7 +1,5 @@
 package tv.tiercast.checker.priority;
 
-import tv.tiercast.checker.replay.Branches;
-import java.util.function.IntPredicate;
 import static tv.tiercast.checker.replay.Promise.PRIORITY;
 
 import java.util.ArrayDeque;
@@ -9,8 +7,10 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.replay.Branches;
 import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Catalog;
 import tv.tiercast.checker.replay.Check;
@@ -144,7 +144,10 @@ public final class PriorityRule implements PromiseRule {
     /** Without a cut on its way, a viewer is parked only for a higher priority that resumes, or whose requests the policy lets park. */
     private void checkParkings(Commit commit, Occupancy occupancy, IntPredicate refit) {
         for (Placement move : commit.placements()) {
-            if (move.isMove() && move.to().isParked() && !move.from().isParked() && !move.viewer().isBehindAny(refit)) {
+            if (move.isMove()
+                    && move.to().isParked()
+                    && !move.from().isParked()
+                    && !move.viewer().isBehindAny(refit)) {
                 site.judge(Check.PARKING_WITHOUT_A_CUT);
                 if (commit.placements().stream()
                         .noneMatch(other -> other.to().kbps() > 0
@@ -351,10 +354,15 @@ public final class PriorityRule implements PromiseRule {
 
     /** A higher tier that the ring carries anyway is not free on a branch, and may not have the room that is waited for there. */
     private PassedOver besideClaimsOnBranches(ReplayedViewer viewer, Commit commit, PassedOver state) {
-        ByLink claimed = HigherClaims.most(site, state.occupancy().priorityOf(viewer), state, commit.decidedAfterUs(), commit.acceptedUs());
-        return state.under(ByLink.of(claimed.links(), link -> link == Branches.UPLINK
-                ? state.budgets().kbps(link)
-                : Math.max(state.budgets().kbps(link) - claimed.kbps(link), state.occupancy().on(link).costKbps(state.squeezeFor(viewer)))));
+        ByLink claimed = HigherClaims.most(
+                site, state.occupancy().priorityOf(viewer), state, commit.decidedAfterUs(), commit.acceptedUs());
+        return state.under(ByLink.of(
+                claimed.links(),
+                link -> link == Branches.UPLINK
+                        ? state.budgets().kbps(link)
+                        : Math.max(
+                                state.budgets().kbps(link) - claimed.kbps(link),
+                                state.occupancy().on(link).costKbps(state.squeezeFor(viewer)))));
     }
 
     private void checkLowerings(Commit commit, PassedOver after) {

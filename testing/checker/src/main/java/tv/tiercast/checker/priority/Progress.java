@@ -1,8 +1,7 @@
 package tv.tiercast.checker.priority;
 
-import tv.tiercast.checker.replay.Branches;
 import java.util.List;
-import java.util.stream.IntStream;
+import tv.tiercast.checker.replay.Branches;
 import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
@@ -59,7 +58,8 @@ final class Progress {
     Progress(ReplayedSite site, Ceilings ceilings) {
         this.site = site;
         this.ceilings = ceilings;
-        this.spells = site.links().stream().map(link -> new Spell(link.budgetKbps())).toList();
+        this.spells =
+                site.links().stream().map(link -> new Spell(link.budgetKbps())).toList();
     }
 
     /** Every request is an input of the uplink, and so of all. */
@@ -68,7 +68,8 @@ final class Progress {
                 || !commit.refusals().isEmpty()
                 || commit.placements().stream().anyMatch(Progress::followsAnInput);
         for (int link = 0; link < spells.size(); link++) {
-            spells.get(link).follow(commit.budgets().kbps(link), disturbed && link == Branches.UPLINK, commit.acceptedUs());
+            spells.get(link)
+                    .follow(commit.budgets().kbps(link), disturbed && link == Branches.UPLINK, commit.acceptedUs());
         }
     }
 
@@ -103,7 +104,10 @@ final class Progress {
         site.judge(Check.STEADY_STATE);
         PassedOver state = new PassedOver(occupancy, surelyThere(atUs)).holdingBackIfSpent();
         for (ReplayedViewer viewer : site.table().viewers()) {
-            int kbps = state.isShort(viewer) && !viewer.isBehindAny(link -> !spells.get(link).isLongAt(atUs)) ? state.tierKbps(viewer, ceilings.toRise(viewer, fromUs, atUs)) : 0;
+            int kbps = state.isShort(viewer)
+                            && !viewer.isBehindAny(link -> !spells.get(link).isLongAt(atUs))
+                    ? state.tierKbps(viewer, ceilings.toRise(viewer, fromUs, atUs))
+                    : 0;
             if (kbps != 0) {
                 site.report(
                         Promise.PRIORITY,

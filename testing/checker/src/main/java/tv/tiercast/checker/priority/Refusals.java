@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Check;
@@ -38,7 +37,8 @@ final class Refusals {
     void remember(Refused request, PassedOver state, Commit commit) {
         claims.add(new Claim(
                 request,
-                site.byLink(link -> request.viewer().isBehind(link.number()) ? lackKbps(request, state.on(link.number())) : 0),
+                site.byLink(link ->
+                        request.viewer().isBehind(link.number()) ? lackKbps(request, state.on(link.number())) : 0),
                 requestsUpTo(request, commit.acceptedUs()),
                 commit.decidedAfterUs(),
                 commit.acceptedUs()));
@@ -85,7 +85,8 @@ final class Refusals {
     private ByLink kept(int priority, PassedOver state) {
         return site.byLink(link -> keptFrom(priority)
                 .filter(request -> request.viewer().isBehind(link.number())
-                        && state.alongWayOf(request.viewer()).allMatch(each -> groupKbps(request, each) <= each.budgetKbps()))
+                        && state.alongWayOf(request.viewer())
+                                .allMatch(each -> groupKbps(request, each) <= each.budgetKbps()))
                 .mapToLong(request -> groupKbps(request, state.on(link.number())))
                 .sum());
     }
@@ -110,7 +111,15 @@ final class Refusals {
                 : Squeeze.below(request.priority() - 1);
         long costKbps = state.occupancy().costWithKbps(squeeze, viewer, request.channel(), lowestKbps);
         Predicate<PassedOver> fits = room -> costKbps <= room.budgetKbps()
-                && room.occupancy().fitsTree(squeeze, viewer, request.channel(), lowestKbps, link -> (viewer.isBehind(link) ? room : state).budgets().kbps(link));
+                && room.occupancy()
+                        .fitsTree(
+                                squeeze,
+                                viewer,
+                                request.channel(),
+                                lowestKbps,
+                                link -> (viewer.isBehind(link) ? room : state)
+                                        .budgets()
+                                        .kbps(link));
         PassedOver unkept = state.less(kept(request.priority(), state));
         if (!fits.test(unkept)) {
             if (isAmple(request, state, decidedAfterUs, atUs)) {
@@ -162,8 +171,7 @@ final class Refusals {
                 continue;
             }
             site.judge(Check.ROOM_OF_THE_REFUSED);
-            if (state.alongWayOf(viewer).anyMatch(link -> takeRoom(lower, claim, link))
-                    && couldEverFit(claim, state)) {
+            if (state.alongWayOf(viewer).anyMatch(link -> takeRoom(lower, claim, link)) && couldEverFit(claim, state)) {
                 site.report(
                         Promise.PRIORITY,
                         viewer,
@@ -182,8 +190,10 @@ final class Refusals {
         LongSupplier floor = () -> link.occupancy().costKbps(Squeeze.EVERYONE);
         LongSupplier lack = () -> lackKbps(claim.request, link);
         long wouldLackKbps = link.occupancy().without(takers, lack);
-        boolean cameFree = wouldLackKbps <= 0 || wouldLackKbps < claim.lacked.kbps(link.occupancy().link());
-        return cameFree && floor.getAsLong() > link.occupancy().without(takers, floor)
+        boolean cameFree = wouldLackKbps <= 0
+                || wouldLackKbps < claim.lacked.kbps(link.occupancy().link());
+        return cameFree
+                && floor.getAsLong() > link.occupancy().without(takers, floor)
                 && lack.getAsLong() > Math.max(0, wouldLackKbps);
     }
 

@@ -89,7 +89,8 @@ final class ChainFeed {
         List<Placement> lowered = new ArrayList<>();
         commits.forEachPlace(opening, (viewer, to) -> {
             if (to.channel() == viewer.committed().channel()
-                    && to.kbps() < viewer.committed().kbps() && cuts.mayHaveLowered(viewer)) {
+                    && to.kbps() < viewer.committed().kbps()
+                    && cuts.mayHaveLowered(viewer)) {
                 lowered.add(CommitFeed.place(viewer, to, viewer.place(), false));
             }
         });

@@ -211,7 +211,8 @@ final class CommitFeed {
     }
 
     /** It is the same object for as long as nothing changes, which rules rely on. */
-    @Nullable Catalog catalog() {
+    @Nullable
+    Catalog catalog() {
         site.forgetReplacedCatalogs(atUs);
         Catalog present = site.catalog(configVersion, atUs);
         if (!Objects.equals(present, whole) || own == null || !own.tiers().equals(tiers)) {

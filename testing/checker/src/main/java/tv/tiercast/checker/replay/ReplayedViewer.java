@@ -1,8 +1,8 @@
 package tv.tiercast.checker.replay;
 
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.History;

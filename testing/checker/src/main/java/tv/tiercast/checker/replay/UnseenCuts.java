@@ -1,11 +1,11 @@
 package tv.tiercast.checker.replay;
 
-import tv.tiercast.protocol.ledger.SiteSnapshot;
-import tv.tiercast.protocol.forwarder.Decision;
-import java.util.stream.IntStream;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
+import tv.tiercast.protocol.forwarder.Decision;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** The cuts that a forwarder may have saved in its last moment, which neither a watcher nor the controllers got. */
 final class UnseenCuts {
@@ -34,7 +34,9 @@ final class UnseenCuts {
         }
         for (ReplayedLink link : site.links()) {
             long mostKbps = link.assignedKbps() + addedKbps[link.number()];
-            if (addedKbps[link.number()] > 0 && (mostKbps > link.budgetKbps() || link.wasCappedAt(mostKbps - 1, commits.undatedAfterUs(), commits.acceptedUs()))) {
+            if (addedKbps[link.number()] > 0
+                    && (mostKbps > link.budgetKbps()
+                            || link.wasCappedAt(mostKbps - 1, commits.undatedAfterUs(), commits.acceptedUs()))) {
                 shortLinks.set(link.number());
             }
         }
@@ -52,7 +54,8 @@ final class UnseenCuts {
     }
 
     boolean mayHaveLowered(ReplayedViewer viewer) {
-        return viewer.isBehindAny(shortLinks::get) || crowdedChannels.contains(viewer.committed().channel());
+        return viewer.isBehindAny(shortLinks::get)
+                || crowdedChannels.contains(viewer.committed().channel());
     }
 
     /** Whether the opening has as many groups of the channel as it may. */

@@ -73,7 +73,9 @@ final class BudgetRule implements PromiseRule {
     public void onCounters(Counters counters, long atUs) {
         site.judge(Check.COUNTERS);
         reckonUntil(atUs);
-        Count count = isUplink() ? new Count(counters.getSentBytes(), counters.getAtUs()) : new Count(reckonedKbpsUs / KBPS_MICROS_PER_BYTE, reckonedUs);
+        Count count = isUplink()
+                ? new Count(counters.getSentBytes(), counters.getAtUs())
+                : new Count(reckonedKbpsUs / KBPS_MICROS_PER_BYTE, reckonedUs);
         if (isUplink() && counters.getLoadKbps() != table.loadKbps()) {
             report(
                     atUs,
@@ -83,8 +85,7 @@ final class BudgetRule implements PromiseRule {
         Count last = lastCount;
         if (last != null) {
             long sentBytes = count.bytes - last.bytes;
-            double allowedBytes =
-                    (double) mostSinceCountersKbps * (count.atUs - last.atUs) / KBPS_MICROS_PER_BYTE;
+            double allowedBytes = (double) mostSinceCountersKbps * (count.atUs - last.atUs) / KBPS_MICROS_PER_BYTE;
             if (sentBytes > allowedBytes + 1) {
                 report(atUs, "it sent " + sentBytes + " bytes while its budget allowed " + (long) allowedBytes);
             }

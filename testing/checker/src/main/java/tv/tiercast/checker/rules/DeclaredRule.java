@@ -4,7 +4,6 @@ import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
 import tv.tiercast.checker.history.FaultSpan;
-import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.DeliveryStep;

@@ -1,7 +1,5 @@
 package tv.tiercast.checker.rules;
 
-import tv.tiercast.checker.replay.ByLink;
-import tv.tiercast.checker.replay.Branches;
 import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 
 import java.util.ArrayList;
@@ -9,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.replay.Branches;
+import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Catalog;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
@@ -140,7 +140,8 @@ final class FavourRule implements PromiseRule {
             site.judge(Check.OWED_RESERVE);
             if (catalog.costKbps(channel.getChannel(), channel.getReserveKbps()) != 0
                     && site.table().viewers().stream()
-                            .noneMatch(viewer -> viewer.committed().isParked() && branchesHaveRoomFor(viewer, site.table().budgets(), catalog))) {
+                            .noneMatch(viewer -> viewer.committed().isParked()
+                                    && branchesHaveRoomFor(viewer, site.table().budgets(), catalog))) {
                 report(
                         Promise.PRIORITY,
                         atUs,
@@ -186,7 +187,8 @@ final class FavourRule implements PromiseRule {
     private boolean branchesHaveRoomFor(ReplayedViewer parked, ByLink budgets, Catalog catalog) {
         return !parked.isBehindAny(link -> link != Branches.UPLINK
                 && site.table().viewers().stream()
-                                .filter(viewer -> viewer.isBehind(link) && (viewer.committed().kbps() > 0 || viewer.equals(parked)))
+                                .filter(viewer -> viewer.isBehind(link)
+                                        && (viewer.committed().kbps() > 0 || viewer.equals(parked)))
                                 .map(viewer -> lowestGroup(viewer, catalog))
                                 .distinct()
                                 .mapToLong(group -> catalog.costKbps(link, group.channel, group.kbps))
