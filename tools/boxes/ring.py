@@ -49,6 +49,7 @@ class Ring:
             self.site.start(2, TIERS_KBPS, relays=1)
         broadcast([(each.result(), kbps) for each, kbps in zip(clips, TIERS_KBPS)], 2)
         self.players: dict[int, Player] = {}
+        self.rungs: dict[int, int] = {}  # by line, after the last scene
 
     def switch_on(self) -> None:
         for line, (_, channel, kind, _) in HOMES.items():
@@ -58,7 +59,7 @@ class Ring:
         """A branch's cable shrinks before Tiercast is told, as in a failure. The ring's follows, since that would harm everybody."""
         if link:
             self.shape(link, mbps)
-        self.site.run(f"budget 0 {mbps}" + (f" --link {link}" if link else ""))
+        self.site.ask_patiently(f"budget 0 {mbps}" + (f" --link {link}" if link else ""))
         if not link:
             self.shape("down0", mbps)
 
@@ -67,7 +68,7 @@ class Ring:
             subprocess.run(f"tc qdisc replace dev {cable} root tbf rate {mbps * HEADERS}mbit burst 32kb latency 300ms".split(), check=True)
 
     def scene(self, name: str, link: str, mbps: float, rungs: list[int]) -> None:
-        before = {line: player.shown[-1] for line, player in self.players.items()}
+        began_s = time.monotonic()
         self.set_rate(link, mbps)
         if not self.players:
             self.switch_on()
@@ -77,9 +78,10 @@ class Ring:
         wanted = {tier_group(channel, rung) for (_, channel, _, _), rung in zip(HOMES.values(), rungs) if rung != SLATE}
         await_that(f"the ring carries just {wanted}", lambda: groups_at("up0") == wanted)
         print(f"{name}: the ring carries {len(wanted)} groups")
-        for line, last in before.items():
-            if last.rung == rungs[line - 1] != SLATE:
-                self.judge_bystander(line, last.at_s, last.rung)
+        for line, rung in zip(HOMES, rungs):
+            if self.rungs.get(line) == rung != SLATE:
+                self.judge_bystander(line, began_s, rung)
+            self.rungs[line] = rung
 
     def judge_bystander(self, line: int, since_s: float, rung: int) -> None:
         player = self.players[line]
@@ -99,7 +101,7 @@ def tell(ring: Ring) -> None:
     ring.scene("a ring with room for each channel once", "", 3.1, [HIGH] * 5)
     ring.scene("a wider ring", "", 4.1, [HIGH] * 5)
     ring.scene("the east's cut", "east", 1.1, [LOW, LOW, LOW, HIGH, HIGH])
-    print(ring.site.run("why 2 --site 0").stdout)
+    await_that("a home there is told why", lambda: "The link east has committed" in ring.site.run("why 2 --site 0", check=False).stdout)
     ring.scene("the ring's cut", "", 2.6, [LOW, LOW, LOW, HIGH, LOW])
     ring.scene("the east's failure", "east", 0.4, [SLATE, SLATE, SLATE, HIGH, LOW])
     print("No cut has harmed a home that kept its tier.")

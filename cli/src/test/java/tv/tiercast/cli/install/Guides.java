@@ -23,6 +23,17 @@ final class Guides {
         return commandsIn(text.substring(0, text.indexOf(heading)));
     }
 
+    /** Those between two headings. */
+    static String commandsBetween(String heading, String next, String page) throws IOException {
+        return commandsBefore(next, page)
+                .substring(commandsBefore(heading, page).length());
+    }
+
+    /** Those from a heading on. */
+    static String commandsFrom(String heading, String page) throws IOException {
+        return commandsOf(page).substring(commandsBefore(heading, page).length());
+    }
+
     private static String commandsIn(String text) {
         return SHELL_BLOCK.matcher(text).results().map(block -> block.group(1)).collect(joining());
     }

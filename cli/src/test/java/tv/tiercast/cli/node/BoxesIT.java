@@ -37,6 +37,11 @@ class BoxesIT {
         assertThat(run(home, "first_picture.py")).contains("after the death", "fetches nothing");
     }
 
+    @Test
+    void aBranchsCutLeavesThePlayersOnAnotherBranchAlone(@TempDir Path home) throws Exception {
+        assertThat(run(home, "ring.py")).contains("home 4 keeps its tier", "No cut has harmed");
+    }
+
     /** What a script in {@code tools/boxes} prints. It must succeed. */
     static String run(Path home, String script, String... arguments) throws Exception {
         String program =
