@@ -82,6 +82,10 @@ final class LinkFeed {
         return 1L << (rank * Ladder.MAX_TIERS + tier);
     }
 
+    static long bitsOf(int rank) {
+        return ((1L << Ladder.MAX_TIERS) - 1) << (rank * Ladder.MAX_TIERS);
+    }
+
     /** Those that it carries for a rank or a higher priority. */
     static int tiersThrough(long byRank, int rank) {
         long kept = byRank & (-1L >>> ((Priorities.COUNT - 1 - rank) * Ladder.MAX_TIERS));

@@ -46,6 +46,10 @@ final class TreePlan {
     private final List<LinkFeed> uncounted = new ArrayList<>();
 
     private final List<Move> moves = new ArrayList<>();
+
+    /** Those that may be riding. */
+    private final List<TreeCohort> risen = new ArrayList<>();
+
     private long versions;
 
     /** As they were at the first ride of this record. */
@@ -201,6 +205,7 @@ final class TreePlan {
     /** Starts a record. */
     void forgetMoves() {
         moves.clear();
+        risen.clear();
         wantingRanks = null;
         countFloors();
     }
@@ -225,6 +230,9 @@ final class TreePlan {
         FedChannel channel = cohort.feed.channel;
         moves.add(new Move(cohort, cohort.tier, tier, cohort.entitled, cohort.regrouped, channel.version));
         place(cohort, tier);
+        if (cohort.isRiding()) {
+            risen.add(cohort);
+        }
         cohort.regrouped = regrouped;
         cohort.entitled = cohort.wish.penalty(tier) < cohort.wish.penalty(cohort.entitled) ? tier : cohort.entitled;
         channel.version = ++versions;
@@ -348,8 +356,7 @@ final class TreePlan {
 
     /** The cohorts that this record has put above their own tiers. */
     Collection<List<TreeCohort>> ridersByGroup() {
-        return moves.stream()
-                .map(Move::cohort)
+        return risen.stream()
                 .filter(TreeCohort::isRiding)
                 .distinct()
                 .collect(Collectors.groupingBy(

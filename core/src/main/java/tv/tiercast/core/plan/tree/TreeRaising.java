@@ -45,6 +45,7 @@ final class TreeRaising {
     private int level;
     private int rank;
     private boolean offered;
+    private int listedTiers;
     private boolean wantsRides;
     private boolean ridesWeighed;
     private @Nullable TreeCohort only;
@@ -154,13 +155,30 @@ final class TreeRaising {
 
     private void list(FedChannel channel) {
         channel.listing++;
+        int tiers = 0;
         List<TreeCohort> cohorts = channel.uplink.behind;
         for (int i = 0; i < cohorts.size(); i++) {
-            if (wanted(cohorts.get(i)) != 0) {
-                list(channel.uplink);
-                return;
-            }
+            tiers |= wanted(cohorts.get(i));
         }
+        listedTiers = withUplinkRoom(channel.uplink, tiers);
+        if (listedTiers != 0) {
+            list(channel.uplink);
+        }
+    }
+
+    /** Leaves out the tiers for which the uplink lacks room even if the rank left all its others. After a deep cut, that is most. */
+    private int withUplinkRoom(LinkFeed uplink, int tiers) {
+        long others = uplink.tiersByRank() & ~LinkFeed.bitsOf(rank);
+        long mostKbps = uplink.floorKbps(uplink.tiersByRank(), level) + Math.max(0, limitsKbps[LinkTree.UPLINK] - plan.floorKbps(LinkTree.UPLINK, level));
+        int fitting = 0;
+        for (int rest = tiers; rest != 0; rest &= rest - 1) {
+            int tier = Integer.numberOfTrailingZeros(rest);
+            fitting |= uplink.floorKbps(others | LinkFeed.bit(rank, tier), level) <= mostKbps ? 1 << tier : 0;
+        }
+        if (fitting != tiers) {
+            shortLinks.set(LinkTree.UPLINK);
+        }
+        return fitting;
     }
 
     /** Queues the steps from a feed down, and returns the tiers that are wanted there. */
@@ -186,7 +204,7 @@ final class TreeRaising {
     }
 
     private void queue(LinkFeed feed, boolean whole, int tiers) {
-        for (int rest = tiers; rest != 0; rest &= rest - 1) {
+        for (int rest = tiers & listedTiers; rest != 0; rest &= rest - 1) {
             int tier = Integer.numberOfTrailingZeros(rest);
             if (weigh(feed, whole, tier)) {
                 steps.add(new Step(feed, whole, tier, gain / Math.max(cost, Float.MIN_NORMAL), feed.channel.listing));
