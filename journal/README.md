@@ -80,6 +80,7 @@ Read these first. They shaped the product most.
 - [emergency-broadcast](emergency-broadcast.md): One record changes everyone's channel, and a cut-off site can end it.
 - [planned-work](planned-work.md): A planned budget is a source of its own, and is fitted before it starts.
 - [taking-out-links-and-broadcasts](taking-out-links-and-broadcasts.md): Why shared links and emergency broadcasts were removed before their release, and what a sound design needs.
+- [a-stricter-checker-for-trees](a-stricter-checker-for-trees.md): Excuses that hold link by link, the last findings of `priority` on trees, and a quicker deep cut.
 - [a-tree-of-links](a-tree-of-links.md): One site as a whole ring, with a tree of links below its uplink, and homes behind access nodes.
 - [shared-links](shared-links.md): Sites behind one link are granted groups and room, in place of shares.
 

@@ -204,10 +204,10 @@ Whether a better tier *fits* needs one plan for all links, which `GivingWay` mak
 | 101-400 | 17 | Claims named tiers above the goal, and too little for a viewer that would move alone. A ride counted as an entitlement. `joins_may_park` was ignored. The greedy fit missed room under `max_groups`, so `GiveWay` now tries the promise's own way last. |
 | 2001-2450 | 8 | Without last resorts, a weak link parked somebody where devices have different lowest tiers. |
 | 3001-3400 | 2 | Another viewer's ride hid what a request took of a refused one's room. A join parked past such a refusal. |
-| 4001-4400, 5001-5450 and about 340 from 6001 | 7 | A ride was free because the asker had that tier on the link, and the asker then moved on. That mended three of these, and seed 276. It was [taken out again](unlanded/riders-on-a-tree.patch), since it left viewers below their goals in seed 5 of `ChainFuzzTest`. |
+| 4001-4400, 5001-5450 and about 340 from 6001 | 7 | A ride was free because the asker had that tier on the link, and the asker then moved on. That mended three of these, and seed 276. It was taken out again, since it left viewers below their goals in seed 5 of `ChainFuzzTest`. |
 | 7001-7200 | 3 | Nothing. All three are of `priority`, and 7083 passes without the last mend. |
 
-That is about 2,650 seeds, where the goal was 5,000. One finding was the checker's own mistake: it summed floors over a way, where each link must be judged by itself. None broke `handoff` or `durable`. These were not mended, and their histories change with the code:
+That is about 2,650 seeds, where the goal was 5,000. One finding was the checker's own mistake: it summed floors over a way, where each link must be judged by itself. None broke `handoff` or `durable`. The findings of `priority` were [traced later](a-stricter-checker-for-trees.md). These were left, and their histories change with the code:
 
 - In 2182, 2327, 5409 and 6177, a lower priority gains room that a higher one waits for. In 2337 a request is refused for claims that the checker finds too large.
 - 5255 breaks `budget`. After a recovery from an old disk, a shard took 14 waiting declarations just before the new generation began. By reading, its revision overtook the site's, and the old owner took it. A cut that had been withdrawn then bound for good.
@@ -218,7 +218,7 @@ The mends came from the checker's author, so the later seeds are a less independ
 
 On 36 seeds of nine mixes without trees, the histories were byte for byte those of the code before, and so were the checker's counts.
 
-`ChainJudge` excuses any step that lowers some link and raises nobody, so it would not notice a cut that adds to another link past its reading. The checker does. `ExactSolver`'s model of a tree is right, by reading.
+`ExactSolver`'s model of a tree is right, by reading.
 
 **Real video.** `tools/boxes/ring.py --shaped` puts ffmpeg, GStreamer and VLC behind two snooping switches, and shrinks the east's cable before Tiercast is told. In one run, the two homes in the west lost no picture through the east's cut and its failure.
 An uplink of 3.1 Mbit/s had all five homes on two channels of 1.5 Mbit/s, which no half of it could carry. There the ring is the site's uplink, above the bridge.

@@ -447,6 +447,8 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [request-erases-hold-down](request-erases-hold-down.md): A request that is installed with a move down erases its hold-down.
 - [request-hears-nothing-in-a-burst](request-hears-nothing-in-a-burst.md): In a burst, requests heard nothing for seconds.
 - [request-shields-a-basic-screen](request-shields-a-basic-screen.md): A basic screen that waited for an answer had its critical mate lowered.
+- [a-switchs-port-passes-for-a-home](a-switchs-port-passes-for-a-home.md): A switch's port name passed for a home.
+- [riders-and-floors-take-claimed-room](riders-and-floors-take-claimed-room.md): On a tree, a lower priority took room that a higher one waited for.
 - [request-takes-regrouped-room](request-takes-regrouped-room.md): A request took room that regrouping freed.
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
 - [requests-in-one-record-overfill-a-port](requests-in-one-record-overfill-a-port.md): Requests in one record overfill a port.

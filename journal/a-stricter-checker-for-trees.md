@@ -1,0 +1,68 @@
+# A stricter checker for trees, and what it took to pass it
+
+## The problem
+
+[The first rules for trees](a-tree-of-links.md) turned each of an uplink's excuses into "on any link". A cut of one branch so excused a parking on another, and one flapping branch ended the check of a steady state for all. Two second readers found that by reading.
+Even so, about 1.3% of the seeds of `simulate --mix tree` broke `priority`, and nobody had traced them.
+
+## The checker
+
+Each excuse now holds only for those behind its link. `OtherBranchesTest` has a pair for each: a deed where the excuse belongs, and the same deed elsewhere. All its tests fail on the old checker.
+
+| Rule | Was excused by | Now by |
+|---|---|---|
+| A parking, or the last 1%, in a record or a fallback | Any link's cut | A cut on the viewer's way, and the 1% only on that link |
+| A lowering for a cut that has ended | Any link's standing cut | One on its way |
+| A wait past the longest hold | Any budget that moved | One on its way. A restless branch counts as full on the links above. |
+| A refusal beside an earlier one | Room on the ring for a request that its own branch can never carry | Only a request that fits each link of its way |
+| A refusal for `max_groups` | Any full link | One on its way |
+| Taking a refused request's room | Another link that lacked more | Nothing |
+| A parking beside a reserve | Any link narrower than the uplink | A branch that the lowest tiers overfill |
+| A load above a pending declaration | Any link's cut | That link's own |
+| An opening's lowerings | Any cut that may have gone unseen | `UnseenCuts`, by viewer |
+| Bytes past the budget | Being a branch | Nothing. A branch's bytes are reckoned from the table. |
+
+`ChainJudge` no longer lets a cut add to a link past the reading that its agent had. It still lets one be stored above a declaration, for the reason below.
+
+I expected the stricter rules to find new bugs. **They found none**: the four findings in their first 400 seeds were all of rules that had not changed.
+
+## The findings
+
+Printing every move of the record at fault, with its caller, explained each in minutes.
+
+| Seeds | Cause | Mend |
+|---|---|---|
+| 221, 7032, 7255 | A raise was checked against claims by a link's *floor*, which is only a bound where devices or channels have different lowest tiers. | The step is checked again once it is made, by the exact least load. |
+| 37, 276 | A lowered viewer's former tier had no room on the ring. Giving it back took a higher tier, which the ring carried anyway and its branch did not. | Such a step waits for the others of its level, and must leave what is claimed. |
+| 7268 | A rider stayed on a tier that the asker only passed through. | Riders go back before anything is restored, if that fits. |
+| 49 | The trial that finds claims let a higher priority ride up, and counted that as waited for. | The trial has no rides. |
+| 7022 | The checker's mistake. A raise on a full branch puts its lower priorities on tiers of their own, which the ring must carry too. | The checker's bound on claims includes those. |
+
+The earlier attempt at 276 and 7268 forbade every ride with a newcomer. That left viewers below their goals for good, since some raises under `max_groups` need one. Taking a ride back afterwards costs no raise.
+
+With the second mend, seed 7268 showed a true conflict. A lowered viewer "could have had" a higher tier, and a higher priority waited for that room on the branch. No plan satisfies both of the checker's rules, and the promise says that the room is kept.
+So the checker has two new allowances, which a second reader has passed. Neither applies without a tree.
+
+SEEDS
+
+## A branch's cut just before the ring's
+
+A branch's early cut adds its lower tiers to the ring. If the ring has just been declared smaller and the site has not heard, that can take it past the new figure.
+
+| Option | Verdict |
+|---|---|
+| A cut that adds to any link waits to be stored | Nearly every cut of a branch does, so none would be early, and none would fit while a shard elects a leader. |
+| An early cut adds to no link | It must then lower the other branches, or park its own, on a ring that nearly always has the room. |
+| **Leave it** | Chosen. A pending budget does not bind an uplink either, and the site fits the ring once it hears. |
+
+The checker used to excuse this at any age, and now does so for a second. It stays a known issue, with a test in `TreeChainTest`.
+
+## The time of a deep cut
+
+After a cut of the ring to 30%, over half of the planning went into listing steps that the uplink had no room for. `TreeRaising` now asks that once for each channel and tier. The cuts' decisions are the same, by their hashes.
+
+TIMES
+
+What is left is spread over reading the table in, and shedding one group at a time. The owner and the forwarder then each apply a row for each viewer, so a deep cut needs rules for cohorts before it can fit 15 ms as a whole.
+
+Nothing was tried against the distance from the exact optimum.
