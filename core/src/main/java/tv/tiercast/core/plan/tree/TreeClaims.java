@@ -31,7 +31,7 @@ final class TreeClaims {
             int mark = plan.mark();
             long[] beforeKbps = new long[claimsKbps.length];
             Arrays.setAll(beforeKbps, link -> plan.leastKbps(link, rank - 1));
-            TreeRaising raising = new TreeRaising(plan, TreeShedding.withoutRides(plan));
+            TreeRaising raising = TreeRaising.ofClaims(plan);
             plan.countClaims(true);
             for (int higher = 0; higher < rank; higher++) {
                 addLargestSteps(higher, claimsKbps);
@@ -47,7 +47,7 @@ final class TreeClaims {
         return claimsKbps;
     }
 
-    /** Raises each link's claim to the most that any one viewer of a rank has room to add there. */
+    /** Notes what each cohort of a rank waits for, and raises each link's claim to the most that any one viewer has room to add there. */
     private void addLargestSteps(int rank, long[] claimsKbps) {
         long[] roomKbps = new long[claimsKbps.length];
         Arrays.setAll(roomKbps, link -> plan.budgetKbps(link) - plan.leastKbps(link, rank));
@@ -56,6 +56,9 @@ final class TreeClaims {
                 boolean claims = cohort.rank == rank && !cohort.gone && cohort.tier != Preference.PARKED;
                 // A dearer tier that is no better than one which has room is not waited for.
                 int reached = cohort.tier;
+                if (cohort.rank == rank) {
+                    cohort.awaited = claims ? awaited(cohort, roomKbps) : 0;
+                }
                 for (int rest = claims ? cohort.wish.betterThan(reached) & cohort.options() : 0;
                         rest != 0;
                         rest &= rest - 1) {
@@ -67,6 +70,25 @@ final class TreeClaims {
                 }
             }
         }
+    }
+
+    /**
+     * Its own tiers, and the better ones that would have room now if its whole channel followed it. Room that only another viewer's
+     * raise would make is not waited for yet.
+     */
+    private static int awaited(TreeCohort cohort, long[] roomKbps) {
+        int tiers = (2 << cohort.tier) - 1;
+        int reached = cohort.tier;
+        for (int rest = cohort.wish.betterThan(reached) & cohort.options(); rest != 0; rest &= rest - 1) {
+            int tier = Integer.numberOfTrailingZeros(rest);
+            boolean fits = cohort.wish.penalty(tier) < cohort.wish.penalty(reached);
+            for (LinkFeed feed = cohort.feed; fits && feed != null; feed = feed.above) {
+                fits = feed.costKbps(1 << tier) - feed.leastKbps(cohort.rank) <= roomKbps[feed.link];
+            }
+            tiers |= fits ? 1 << tier : 0;
+            reached = fits ? tier : reached;
+        }
+        return tiers;
     }
 
     /** Returns whether the step has room from that feed up. Only then does it count. */

@@ -35,6 +35,9 @@ final class TreeCohort {
     /** The best tier that it has had in this plan. It gets that back if it can, and no better one without an offer. */
     int entitled = Preference.PARKED;
 
+    /** The tiers that a trial of {@link TreeClaims} may give it. */
+    int awaited;
+
     /** Its last move was for max_groups. */
     boolean regrouped;
 

@@ -30,6 +30,7 @@ final class TreeRaising {
 
     private final TreePlan plan;
     private final TreeShedding shedding;
+    private final boolean onlyAwaited;
     private final PriorityQueue<Step> steps = new PriorityQueue<>(BEST_FIRST);
 
     /** The links that have had no room for a step. */
@@ -59,6 +60,16 @@ final class TreeRaising {
     private boolean fits;
 
     TreeRaising(TreePlan plan, TreeShedding shedding) {
+        this(plan, shedding, false);
+    }
+
+    /** For a trial of what viewers wait for. */
+    static TreeRaising ofClaims(TreePlan plan) {
+        return new TreeRaising(plan, TreeShedding.withoutRides(plan), true);
+    }
+
+    private TreeRaising(TreePlan plan, TreeShedding shedding, boolean onlyAwaited) {
+        this.onlyAwaited = onlyAwaited;
         this.plan = plan;
         this.shedding = shedding;
         prices = new double[plan.tree.size()];
@@ -146,7 +157,7 @@ final class TreeRaising {
         }
         return cohort.tier == Preference.PARKED
                 ? cohort.lowestOption() | (cohort.options() & cohort.feed.tiers())
-                : preferenceOf(cohort).betterThan(cohort.tier) & cohort.options();
+                : preferenceOf(cohort).betterThan(cohort.tier) & cohort.options() & (onlyAwaited ? cohort.awaited : -1);
     }
 
     private Preference preferenceOf(TreeCohort cohort) {
