@@ -143,6 +143,25 @@ class TreeOfLinksTest {
         assertThat(List.of(few.site.kbps(3), few.site.kbps(4))).containsExactly(1_200, 6_000);
     }
 
+    /** The ring would have room if both moved up together. */
+    @Test
+    void aHoldOnAnotherBranchDelaysNoRaiseThatLowerPrioritiesCanMakeRoomFor() {
+        tree.join(1, "west", 1, CRITICAL);
+        for (long kbps : new long[] {1_200, 40_000, 1_200}) {
+            site.run(10_000);
+            tree.read("west", kbps);
+        }
+        site.submit(List.of(TreeSite.behind("east", site.request(2, 1, "tv", CRITICAL, LinkState.of(1_200, 0)))));
+        tree.join(3, "east", 2, BASIC);
+        tree.read("", 9_000);
+        tree.read("west", 40_000);
+
+        site.report(2, TestSite.FAST);
+        site.run(10_000);
+
+        assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(1_200, 6_000, 1_200);
+    }
+
     /** The tablet cannot play the cheapest tier, so lowering it frees nothing. */
     @Test
     void aRaiseLeavesClaimedRoomWhereDevicesHaveDifferentLowestTiers() {
@@ -153,6 +172,21 @@ class TreeOfLinksTest {
         odd.join(3, "east", 3, STANDARD);
 
         assertThat(List.of(odd.site.kbps(2), odd.site.kbps(3))).containsExactly(900, 600);
+    }
+
+    /** The ring carries a dearer tier of the premium viewer's channel, which would serve it no better. */
+    @Test
+    void noRoomIsKeptForATierAboveTheGoal() {
+        int[] ladder = {1_200, 5_900, 6_000};
+        TreeSite near = new TreeSite(
+                SmallLineups.lineup(4, ladder, LADDER),
+                42_000,
+                List.of(link("east", "", 40_000), link("west", "", 40_000)));
+        near.join(1, "west", 1, CRITICAL);
+        waitsInSilence(near, 2, 1, 1_200, 7_100);
+        assertThat(near.site.kbps(1)).isEqualTo(6_000);
+
+        assertThat(near.join(3, "east", 2, BASIC).getRefusalsList()).isEmpty();
     }
 
     /** A premium viewer in the east is cut, and cannot be raised when the room is back and the hold is over. */

@@ -44,24 +44,43 @@ final class LinkRoom {
         return isHeld() ? Math.min(kbps, capsKbps[link]) : kbps;
     }
 
-    /**
-     * What a rank's step may bring the {@link TreePlan#leastKbps least} of each link to; empty if nothing is claimed. A floor is only a
-     * bound on that, so a step that is within {@link #limitKbps} may still take claimed room.
-     */
-    long[] mostLeastKbps(TreePlan plan, int rank) {
-        long[] kbps = new long[claimedKbps.length];
-        Arrays.setAll(
-                kbps,
-                link -> claimedKbps[link] == 0
-                        ? Long.MAX_VALUE
-                        : Math.max(plan.budgetKbps(link) - claimedKbps[link], plan.leastKbps(link, rank)));
-        return kbps;
+    /** Ask before a rank's step is made. */
+    Bounds boundsOfStep(TreePlan plan, int rank) {
+        return new Bounds(plan, rank);
     }
 
-    /** What a step may bring each link to; empty if no link is held. Nobody is lowered for a hold, so it spends only what is free. */
-    long[] mostLoadsKbps(TreePlan plan) {
-        long[] kbps = isHeld() ? new long[capsKbps.length] : NONE;
-        Arrays.setAll(kbps, link -> Math.max(capsKbps[link], plan.loadKbps(link)));
-        return kbps;
+    /** What one step may bring each link to. A floor is only a bound, so a step within {@link #limitKbps} may still go too far. */
+    final class Bounds {
+        private final TreePlan plan;
+        private final int rank;
+
+        /** Nobody is lowered for a hold, so it spends only what is free. */
+        private final long[] loadsKbps = new long[capsKbps.length];
+
+        private final long[] leastKbps = new long[claimedKbps.length];
+
+        private Bounds(TreePlan plan, int rank) {
+            this.plan = plan;
+            this.rank = rank;
+            Arrays.setAll(loadsKbps, link -> Math.max(capsKbps[link], plan.loadKbps(link)));
+            Arrays.setAll(
+                    leastKbps, link -> Math.max(plan.budgetKbps(link) - claimedKbps[link], claimedLeastKbps(link)));
+        }
+
+        /** The first link on which the plan has gone past them, or {@link TreeShedding#FITS}. */
+        int exceededOn() {
+            for (int link = 0; link < Math.max(loadsKbps.length, leastKbps.length); link++) {
+                if ((link < loadsKbps.length && plan.loadKbps(link) > loadsKbps[link])
+                        || (link < leastKbps.length && claimedLeastKbps(link) > leastKbps[link])) {
+                    return link;
+                }
+            }
+            return TreeShedding.FITS;
+        }
+
+        /** It is dear to find, and matters only where something is claimed. */
+        private long claimedLeastKbps(int link) {
+            return claimedKbps[link] == 0 ? 0 : plan.leastKbps(link, rank);
+        }
     }
 }

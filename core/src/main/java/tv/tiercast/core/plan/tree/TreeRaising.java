@@ -180,7 +180,8 @@ final class TreeRaising {
     /** Leaves out the tiers for which the uplink lacks room even if the rank left all its others. After a deep cut, that is most. */
     private int withUplinkRoom(LinkFeed uplink, int tiers) {
         long others = uplink.tiersByRank() & ~LinkFeed.bitsOf(rank);
-        long mostKbps = uplink.floorKbps(uplink.tiersByRank(), level) + Math.max(0, limitsKbps[LinkTree.UPLINK] - plan.floorKbps(LinkTree.UPLINK, level));
+        long mostKbps = uplink.floorKbps(uplink.tiersByRank(), level)
+                + Math.max(0, limitsKbps[LinkTree.UPLINK] - plan.floorKbps(LinkTree.UPLINK, level));
         int fitting = 0;
         for (int rest = tiers; rest != 0; rest &= rest - 1) {
             int tier = Integer.numberOfTrailingZeros(rest);
@@ -315,25 +316,19 @@ final class TreeRaising {
             wantsRides = true;
             return false;
         }
-        long[] mostKbps = room.mostLoadsKbps(plan);
-        long[] mostLeastKbps = room.mostLeastKbps(plan, rank);
+        LinkRoom.Bounds bounds = room.boundsOfStep(plan, rank);
         gainers.forEach(cohort -> plan.move(cohort, step.tier, false));
         int raised = plan.mark();
         boolean lowersEquals = level > Levels.LAST_PARKING && sharesOutGroups(step.feed, step.whole);
         int lacking = shedding.regroup(step.feed.channel, lowersEquals ? level - 1 : level, true)
                 ? shedding.fitLinks(level)
                 : TreeShedding.TOO_MANY_GROUPS;
-        if (lacking != TreeShedding.FITS && !step.whole) {
+        // A rider may have been put on a link that is held or claimed, where the step itself needs no room.
+        boolean anotherWay = lacking != TreeShedding.FITS || plan.anyRodeSince(raised, level);
+        lacking = lacking == TreeShedding.FITS ? bounds.exceededOn() : lacking;
+        if (lacking != TreeShedding.FITS && anotherWay && !step.whole) {
             plan.undo(raised);
-            lacking = GiveWay.to(gainers.get(0), level, plan) ? TreeShedding.FITS : lacking;
-        }
-        for (int link = 0; link < mostKbps.length && lacking == TreeShedding.FITS; link++) {
-            lacking = plan.loadKbps(link) > mostKbps[link] ? link : lacking;
-        }
-        for (int link = 0; link < mostLeastKbps.length && lacking == TreeShedding.FITS; link++) {
-            lacking = mostLeastKbps[link] != Long.MAX_VALUE && plan.leastKbps(link, rank) > mostLeastKbps[link]
-                    ? link
-                    : lacking;
+            lacking = GiveWay.to(gainers.get(0), level, plan) ? bounds.exceededOn() : lacking;
         }
         if (lacking == TreeShedding.FITS && plan.isBetterThanAt(mark)) {
             return true;
