@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.protocol.config.NetworkConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tv.tiercast.core.plan.TreeSite.link;
@@ -153,7 +154,7 @@ class TreeOfLinksTest {
         }
         site.submit(List.of(TreeSite.behind("east", site.request(2, 1, "tv", CRITICAL, LinkState.of(1_200, 0)))));
         tree.join(3, "east", 2, BASIC);
-        tree.read("", 9_000);
+        tree.read("", 8_400);
         tree.read("west", 40_000);
 
         site.report(2, TestSite.FAST);
@@ -174,19 +175,19 @@ class TreeOfLinksTest {
         assertThat(List.of(odd.site.kbps(2), odd.site.kbps(3))).containsExactly(900, 600);
     }
 
-    /** The ring carries a dearer tier of the premium viewer's channel, which would serve it no better. */
+    /** The west keeps the lowest tier and the highest open, and the middle one is at the premium viewer's goal. */
     @Test
     void noRoomIsKeptForATierAboveTheGoal() {
-        int[] ladder = {1_200, 5_900, 6_000};
-        TreeSite near = new TreeSite(
-                SmallLineups.lineup(4, ladder, LADDER),
-                42_000,
-                List.of(link("east", "", 40_000), link("west", "", 40_000)));
-        near.join(1, "west", 1, CRITICAL);
-        waitsInSilence(near, 2, 1, 1_200, 7_100);
-        assertThat(near.site.kbps(1)).isEqualTo(6_000);
+        NetworkConfig.Builder network = SmallLineups.lineup(2, new int[] {1_200, 5_900, 6_000}, LADDER).config().toBuilder();
+        network.getChannelsBuilder(0).getTiersBuilder(2).setCodec("h264");
+        network.getDevicesBuilder(1).addCodecs("h264");
+        TreeSite few = new TreeSite(Lineup.of(network.build()), 42_000, List.of(link("east", "", 40_000), link("west", "", 40_000)));
+        few.site.submit(List.of(
+                TreeSite.behind("west", few.site.request(1, 1, "tablet", CRITICAL, TestSite.FAST)),
+                TreeSite.behind("west", few.site.request(2, 1, "tv", CRITICAL, LinkState.of(1_200, 0)))));
+        waitsInSilence(few, 3, 1, 1_200, 7_100);
 
-        assertThat(near.join(3, "east", 2, BASIC).getRefusalsList()).isEmpty();
+        assertThat(few.join(4, "east", 2, BASIC).getRefusalsList()).isEmpty();
     }
 
     /** A premium viewer in the east is cut, and cannot be raised when the room is back and the hold is over. */
