@@ -36,6 +36,8 @@ Printing every move of the record at fault, with its caller, explained each in m
 | 37, 276 | A lowered viewer's former tier had no room on the ring. Giving it back took a higher tier, which the ring carried anyway and its branch did not. | Such a step waits for the others of its level, and must leave what is claimed. |
 | 7268 | A rider stayed on a tier that the asker only passed through. | Riders go back before anything is restored, if that fits. |
 | 49 | The trial that finds claims let a higher priority ride up, and counted that as waited for. | The trial has no rides. |
+| 11168, 11373 | That trial also gave tiers above the goal, and tiers that only another viewer's raise made room for. | It gives only what each viewer waits for now. |
+| 11368 | Making room for a raise put a rider on another branch, which was held, so the raise was dropped until that hold ended. | The way without rides is then tried. Its test showed that a review's rides ignored holds, which they no longer do. |
 | 7022 | The checker's mistake. A raise on a full branch puts its lower priorities on tiers of their own, which the ring must carry too. | The checker's bound on claims includes those. |
 
 The earlier attempt at 276 and 7268 forbade every ride with a newcomer. That left viewers below their goals for good, since some raises under `max_groups` need one. Taking a ride back afterwards costs no raise.
@@ -43,7 +45,6 @@ The earlier attempt at 276 and 7268 forbade every ride with a newcomer. That lef
 With the second mend, seed 7268 showed a true conflict. A lowered viewer "could have had" a higher tier, and a higher priority waited for that room on the branch. No plan satisfies both of the checker's rules, and the promise says that the room is kept.
 So the checker has two new allowances, which a second reader has passed. Neither applies without a tree.
 
-SEEDS
 
 ## A branch's cut just before the ring's
 
@@ -61,7 +62,6 @@ The checker used to excuse this at any age, and now does so for a second. It sta
 
 After a cut of the ring to 30%, over half of the planning went into listing steps that the uplink had no room for. `TreeRaising` now asks that once for each channel and tier. The cuts' decisions are the same, by their hashes.
 
-TIMES
 
 What is left is spread over reading the table in, and shedding one group at a time. The owner and the forwarder then each apply a row for each viewer, so a deep cut needs rules for cohorts before it can fit 15 ms as a whole.
 

@@ -185,10 +185,12 @@ public final class TreeRationing {
     private void consolidateShortLinks() {
         int mark = plan.mark();
         BitSet links = raising.shortLinks();
+        LinkRoom room = LinkRoom.under(plan, link -> holds.raisingCapKbps(plan.tree, link, 0));
         for (int link = links.length() - 1; link >= 0; link = links.previousSetBit(link - 1)) {
             int beforeLink = plan.mark();
+            LinkRoom.Bounds bounds = room.boundsOfStep(plan, 0);
             shedding.consolidate(link);
-            if (shedding.fitLinks(Levels.LAST) != TreeShedding.FITS) {
+            if (shedding.fitLinks(Levels.LAST) != TreeShedding.FITS || bounds.exceededOn() != TreeShedding.FITS) {
                 plan.undo(beforeLink);
             }
         }
