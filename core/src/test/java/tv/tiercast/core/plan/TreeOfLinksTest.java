@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.protocol.config.NetworkConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tv.tiercast.core.plan.TreeSite.link;
@@ -18,6 +17,7 @@ import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -178,10 +178,12 @@ class TreeOfLinksTest {
     /** The west keeps the lowest tier and the highest open, and the middle one is at the premium viewer's goal. */
     @Test
     void noRoomIsKeptForATierAboveTheGoal() {
-        NetworkConfig.Builder network = SmallLineups.lineup(2, new int[] {1_200, 5_900, 6_000}, LADDER).config().toBuilder();
+        NetworkConfig.Builder network =
+                SmallLineups.lineup(2, new int[] {1_200, 5_900, 6_000}, LADDER).config().toBuilder();
         network.getChannelsBuilder(0).getTiersBuilder(2).setCodec("h264");
         network.getDevicesBuilder(1).addCodecs("h264");
-        TreeSite few = new TreeSite(Lineup.of(network.build()), 42_000, List.of(link("east", "", 40_000), link("west", "", 40_000)));
+        TreeSite few = new TreeSite(
+                Lineup.of(network.build()), 42_000, List.of(link("east", "", 40_000), link("west", "", 40_000)));
         few.site.submit(List.of(
                 TreeSite.behind("west", few.site.request(1, 1, "tablet", CRITICAL, TestSite.FAST)),
                 TreeSite.behind("west", few.site.request(2, 1, "tv", CRITICAL, LinkState.of(1_200, 0)))));
