@@ -226,7 +226,7 @@ An uplink of 3.1 Mbit/s had all five homes on two channels of 1.5 Mbit/s, which 
 ## What is left
 
 - Rated ports, above.
-- The tests of trees on real processes have not passed five times, so they wait in [`unlanded/tree-tests.patch`](unlanded/tree-tests.patch). `TreeIT` has passed once. `ManyHomesIT` has not run, and its script has changed since its one run.
+- `ring.py` and the guide run in CI. Two more tests on real processes have not passed five times, so they wait in [`unlanded/tree-tests.patch`](unlanded/tree-tests.patch). `TreeIT` has passed once. `ManyHomesIT` has not run, and its script has changed since its one run.
 - A deep cut of a large ring misses 15 ms. The record has a row for each viewer, which both the owner and the forwarder check and apply. Rules for cohorts would need a column for the link and the copy.
 - The tree's planner has no damping for surfers or restless sites, and no consolidation while there is room. Its reversals have not been counted. Reserves ignore the branches.
 - A planned cut of a link gives no handoffs, so its moves cost what a sudden cut's do.
