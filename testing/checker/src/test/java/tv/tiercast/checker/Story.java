@@ -31,6 +31,7 @@ import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.Policy;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Holding;
@@ -188,6 +189,12 @@ final class Story {
 
     Story reportsWithin(long viewer, ReportBounds.Builder bounds) {
         return site(SiteEvent.newBuilder().setViewer(viewer).setBounds(bounds));
+    }
+
+    /** The forwarder's counters. They are of the uplink alone. */
+    Story counts(long loadKbps) {
+        return site(SiteEvent.newBuilder()
+                .setCounters(Counters.newBuilder().setAtUs(nowUs).setLoadKbps(loadKbps)));
     }
 
     /** Its link is ample, but no report arrives. */
@@ -455,6 +462,10 @@ final class Story {
 
     /** A cut for 10 s. */
     Story plans(long kbps, int startS) {
+        return plans("", kbps, startS);
+    }
+
+    Story plans(String link, long kbps, int startS) {
         Declaration.Builder cut = Declaration.newBuilder()
                 .setSource("works")
                 .setKbps(kbps)
@@ -462,8 +473,10 @@ final class Story {
                 .setLastsMs(10_000)
                 .setStart(PlannedStart.getDefaultInstance());
         run(RunEvent.newBuilder()
-                .setDeclarationSent(
-                        DeclarationSent.newBuilder().setDeclaration(cut).setStartsUs(startS * 1_000_000L)));
+                .setDeclarationSent(DeclarationSent.newBuilder()
+                        .setLink(link)
+                        .setDeclaration(cut)
+                        .setStartsUs(startS * 1_000_000L)));
         return run(RunEvent.newBuilder()
                 .setDeclarationAnswered(DeclarationAnswered.newBuilder()
                         .setSource("works")

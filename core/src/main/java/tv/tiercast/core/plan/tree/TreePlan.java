@@ -5,8 +5,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Copies;
 import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.LinkTree;
@@ -41,7 +46,14 @@ final class TreePlan {
     private final List<LinkFeed> uncounted = new ArrayList<>();
 
     private final List<Move> moves = new ArrayList<>();
+
+    /** Those that may be riding. */
+    private final List<TreeCohort> risen = new ArrayList<>();
+
     private long versions;
+
+    /** As they were at the first ride of this record. */
+    private int @Nullable [] wantingRanks;
 
     /** @param tree that of the budget */
     TreePlan(LinkTree tree, Budget budget, Lineup lineup, int expectedViewers) {
@@ -193,6 +205,8 @@ final class TreePlan {
     /** Starts a record. */
     void forgetMoves() {
         moves.clear();
+        risen.clear();
+        wantingRanks = null;
         countFloors();
     }
 
@@ -216,6 +230,9 @@ final class TreePlan {
         FedChannel channel = cohort.feed.channel;
         moves.add(new Move(cohort, cohort.tier, tier, cohort.entitled, cohort.regrouped, channel.version));
         place(cohort, tier);
+        if (cohort.isRiding()) {
+            risen.add(cohort);
+        }
         cohort.regrouped = regrouped;
         cohort.entitled = cohort.wish.penalty(tier) < cohort.wish.penalty(cohort.entitled) ? tier : cohort.entitled;
         channel.version = ++versions;
@@ -324,8 +341,39 @@ final class TreePlan {
         return kbps;
     }
 
+    /** Whether a tier is above a cohort's own, and is carried just for such riders on a link where a higher priority may want more. */
+    boolean ridesPastWaiting(TreeCohort cohort, int tier) {
+        for (LinkFeed feed = cohort.feed;
+                tier > cohort.entitled && feed != null && !feed.hasOwnerOf(tier);
+                feed = feed.above) {
+            wantingRanks = wantingRanks == null ? firstWantingRanks() : wantingRanks;
+            if (wantingRanks[feed.link] < cohort.rank) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The cohorts that this record has put above their own tiers. */
+    Collection<List<TreeCohort>> ridersByGroup() {
+        return risen.stream()
+                .filter(TreeCohort::isRiding)
+                .distinct()
+                .collect(Collectors.groupingBy(
+                        rider -> List.of(rider.feed.channel.ladder.number(), rider.tier),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values();
+    }
+
+    /** Whether every link is within its budget, and every channel within max_groups. */
+    boolean fits() {
+        return IntStream.range(0, tree.size()).noneMatch(this::isOver)
+                && channels.stream().allMatch(channel -> Integer.bitCount(channel.uplink.tiers()) <= maxGroups);
+    }
+
     /** By link, the first rank behind it that may want a better tier. */
-    int[] firstWantingRanks() {
+    private int[] firstWantingRanks() {
         int[] ranks = new int[tree.size()];
         Arrays.fill(ranks, Priorities.COUNT);
         for (FedChannel channel : channels) {

@@ -7,8 +7,10 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.replay.Branches;
 import tv.tiercast.checker.replay.ByLink;
 import tv.tiercast.checker.replay.Catalog;
 import tv.tiercast.checker.replay.Check;
@@ -101,16 +103,18 @@ public final class PriorityRule implements PromiseRule {
             return;
         }
         noteLoweredAnyway(commit, after);
-        boolean refit = before == null || !sameCatalog || commit.budgets().isAnywhereBelow(before.budgets());
+        IntPredicate refit = link -> before == null
+                || !sameCatalog
+                || commit.budgets().kbps(link) < before.budgets().kbps(link);
         if (commit.kind() == Commit.Kind.OPENING) {
             site.judge(Check.OPENING);
         }
-        checkLowerings(commit, refit ? after.holdingBack() : after);
+        checkLowerings(commit, after.holdingBack(refit));
         forced.afterCommit(commit, catalog, sameCatalog);
         if (commit.kind().isOneRecord()) {
             refusals.checkRoomWasKept(commit, after);
-            if (!refit && commit.kind() == Commit.Kind.RECORD) {
-                checkParkings(commit, after.occupancy());
+            if (commit.kind() == Commit.Kind.RECORD) {
+                checkParkings(commit, after.occupancy(), refit);
             }
             if (sameCatalog) {
                 raising.checkRoomWasKept(commit, after);
@@ -137,10 +141,13 @@ public final class PriorityRule implements PromiseRule {
         loweredAnyway.clear();
     }
 
-    /** Without a cut, a viewer is parked only for a higher priority that resumes, or whose requests the policy lets park. */
-    private void checkParkings(Commit commit, Occupancy occupancy) {
+    /** Without a cut on its way, a viewer is parked only for a higher priority that resumes, or whose requests the policy lets park. */
+    private void checkParkings(Commit commit, Occupancy occupancy, IntPredicate refit) {
         for (Placement move : commit.placements()) {
-            if (move.isMove() && move.to().isParked() && !move.from().isParked()) {
+            if (move.isMove()
+                    && move.to().isParked()
+                    && !move.from().isParked()
+                    && !move.viewer().isBehindAny(refit)) {
                 site.judge(Check.PARKING_WITHOUT_A_CUT);
                 if (commit.placements().stream()
                         .noneMatch(other -> other.to().kbps() > 0
@@ -213,7 +220,7 @@ public final class PriorityRule implements PromiseRule {
         PassedOver delivered = new PassedOver(
                         new Occupancy(catalog, site.links().size(), ReplayedViewer::place),
                         site.table().budgets())
-                .holdingBack();
+                .holdingBack(link -> step.afterGap() || site.table().budgets().kbps(link) < carried.kbps(link));
         site.table().viewers().forEach(viewer -> delivered.occupancy().count(viewer, viewer.place(), 1));
         for (DeliveryStep.Move move : step.moves()) {
             int kbps = move.to().kbps() < move.from().kbps()
@@ -242,7 +249,7 @@ public final class PriorityRule implements PromiseRule {
                 || !step.installed()
                 || site.table().fallbackNumber() != 0
                 || least == null
-                || least.isAnywhereBelow(before)) {
+                || least.kbps(Branches.UPLINK) < before.kbps(Branches.UPLINK)) {
             return;
         }
         site.judge(Check.ENDED_CUT);
@@ -250,6 +257,7 @@ public final class PriorityRule implements PromiseRule {
         long decidedAfterUs = site.outages().decidedAfterUs(step.acceptedUs(), step.acceptedUs());
         step.moves().stream()
                 .filter(move -> move.isDown()
+                        && !move.viewer().isBehindAny(link -> least.kbps(link) < before.kbps(link))
                         && !loweredAnyway.contains(move.viewer())
                         && move.to().sameGroup(move.viewer().committed()))
                 .filter(move -> uncut.tierKbps(
@@ -344,6 +352,19 @@ public final class PriorityRule implements PromiseRule {
         return Math.max(heardKbps, viewer.lowestKbpsSince(forgottenUs));
     }
 
+    /** A higher tier that the ring carries anyway is not free on a branch, and may not have the room that is waited for there. */
+    private PassedOver besideClaimsOnBranches(ReplayedViewer viewer, Commit commit, PassedOver state) {
+        ByLink claimed = HigherClaims.most(
+                site, state.occupancy().priorityOf(viewer), state, commit.decidedAfterUs(), commit.acceptedUs());
+        return state.under(ByLink.of(
+                claimed.links(),
+                link -> link == Branches.UPLINK
+                        ? state.budgets().kbps(link)
+                        : Math.max(
+                                state.budgets().kbps(link) - claimed.kbps(link),
+                                state.occupancy().on(link).costKbps(state.squeezeFor(viewer)))));
+    }
+
     private void checkLowerings(Commit commit, PassedOver after) {
         long forgottenUs =
                 commit.kind() == Commit.Kind.OPENING ? site.forgottenSinceUs(commit.acceptedUs()) : History.NEVER_US;
@@ -373,6 +394,9 @@ public final class PriorityRule implements PromiseRule {
                 site.judge(Check.LOWERING_ON_A_BRANCH);
             }
             int kbps = after.tierKbps(viewer, ceiling);
+            if (kbps > presentKbps) {
+                kbps = besideClaimsOnBranches(viewer, commit, after).tierKbps(viewer, ceiling);
+            }
             if (kbps != 0) {
                 site.report(
                         PRIORITY,
