@@ -38,6 +38,11 @@ class BoxesIT {
     }
 
     @Test
+    void severalThreadsSendWholeStreamsToAThousandBoxesThroughATakeover(@TempDir Path home) throws Exception {
+        assertThat(run(home, "crowd.py")).contains("whole streams at first", "whole streams under the next relay");
+    }
+
+    @Test
     void aBranchsCutLeavesThePlayersOnAnotherBranchAlone(@TempDir Path home) throws Exception {
         assertThat(run(home, "ring.py")).contains("home 4 keeps its tier", "No cut has harmed");
     }
