@@ -82,6 +82,10 @@ final class LinkFeed {
         return 1L << (rank * Ladder.MAX_TIERS + tier);
     }
 
+    static long bitsOf(int rank) {
+        return ((1L << Ladder.MAX_TIERS) - 1) << (rank * Ladder.MAX_TIERS);
+    }
+
     /** Those that it carries for a rank or a higher priority. */
     static int tiersThrough(long byRank, int rank) {
         long kept = byRank & (-1L >>> ((Priorities.COUNT - 1 - rank) * Ladder.MAX_TIERS));
@@ -99,6 +103,11 @@ final class LinkFeed {
             cohorts += cohorts(tier, rank);
         }
         return cohorts;
+    }
+
+    /** Whether it carries a tier for somebody who does not just ride along. */
+    boolean hasOwnerOf(int tier) {
+        return cohorts(tier) > 0 && behind.stream().anyMatch(cohort -> cohort.tier == tier && !cohort.isRiding());
     }
 
     int costKbps(int tiers) {
