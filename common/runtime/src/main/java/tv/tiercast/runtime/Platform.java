@@ -12,7 +12,7 @@ public interface Platform extends AutoCloseable {
     /** Starts a loop. Blocking work, such as {@link DiskFile#sync}, gets a loop to itself. */
     Loop newLoop(String name);
 
-    /** The same for a loop that a link cut waits for. It goes ahead of other threads, where the system allows that. */
+    /** The same for a loop that a cut or a request waits for. It goes ahead of other threads, where the system allows that. */
     default Loop newLoop(String name, Urgency urgency) {
         return newLoop(name);
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.Urgency;
 
 /**
  * A checksummed log of records, which any thread may append to. All that arrives during one sync is
@@ -59,7 +60,7 @@ public final class AppendLog {
     /** The loops on which a log waits for its disk. A log that replaces another may take over its loops. */
     public record Loops(Loop writer, Loop upkeep) {
         public static Loops named(String name, Platform platform) {
-            return new Loops(platform.newLoop(name + "-sync"), platform.newLoop(name + "-upkeep"));
+            return new Loops(platform.newLoop(name + "-sync", Urgency.STORING), platform.newLoop(name + "-upkeep"));
         }
     }
 
@@ -216,11 +217,6 @@ public final class AppendLog {
     /** Lets the files that hold only records before that position be deleted. */
     public void dropBefore(long position) {
         segments.dropBefore(position);
-    }
-
-    /** The loop that every sync waits for. */
-    public Loop writerLoop() {
-        return writer;
     }
 
     /** A loop that may block on the disk without holding up the log: the place to write snapshots. */

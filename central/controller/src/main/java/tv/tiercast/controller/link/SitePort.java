@@ -19,6 +19,7 @@ import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.Urgency;
 
 /** Where agents connect. Their links get loops of their own, so that TLS and parsing delay no shard. */
 public final class SitePort implements LinkHandler {
@@ -49,7 +50,7 @@ public final class SitePort implements LinkHandler {
         LinkQuota quota = new LinkQuota();
         Function<Loop, AgentFrames> reader =
                 loop -> new AgentFrames(loop, node, network.guard(), traffic, lostSettings, refused, catalogs, shards);
-        Loop datagrams = platform.newLoop("datagrams");
+        Loop datagrams = platform.newLoop("datagrams", Urgency.STORING);
         this.channels = new ChannelPort(platform, datagrams, reader.apply(datagrams), node);
         for (Loop loop : loops) {
             lanes.add(new LinkLane(

@@ -62,7 +62,7 @@ public final class Mesh {
         lanes.add(platform.newLoop("pulse", Urgency.PULSE));
         lanes.add(platform.newLoop("cluster"));
         for (int family = 0; family < Math.min(FAMILIES, platform.cores()); family++) {
-            lanes.add(platform.newLoop("shards-" + family));
+            lanes.add(platform.newLoop("shards-" + family, Urgency.STORING));
         }
         Loop pulses = lanes.get(PULSE_LANE);
         PulsePace pace = new PulsePace(pulses.nowMs());

@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -326,13 +325,6 @@ public final class ClusterNode implements Cluster {
                     "This disk may be older than the cluster, so nothing is served until {} have answered",
                     check.awaited());
         }
-        // After a restart, handshakes and compilers fill the cores just when another's fault would make every commit
-        // need this one.
-        IntStream.range(0, roster.directory().shardCount())
-                .mapToObj(mesh::loopOf)
-                .distinct()
-                .forEach(platform::prefer);
-        platform.prefer(store().log().writerLoop());
         shards.start(store(), platform::randomLong, this::openMachine);
         publish();
         shards.loaded().thenRun(() -> loop().execute(requireNonNull(handler)::onLoaded));

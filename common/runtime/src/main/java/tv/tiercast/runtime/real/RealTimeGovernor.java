@@ -65,6 +65,7 @@ final class RealTimeGovernor {
     private final int cores;
     private final List<Account> accounts = new ArrayList<>();
     private final List<Account> pulses = new ArrayList<>();
+    private final List<Account> storing = new ArrayList<>();
     private int calmReviews;
     private boolean hurried;
 
@@ -81,10 +82,21 @@ final class RealTimeGovernor {
         pulses.add(new Account(thread));
     }
 
+    /**
+     * A controller's threads are behind just when its compilers and links crowd them out, so each also answers only for itself. They
+     * need a core each, and one to spare. See journal/real-time-for-the-log.md.
+     */
+    void addStoring(Subject thread) {
+        storing.add(new Account(thread));
+    }
+
     /** Call it a few times a second, with the time since the last call. */
     void review(long elapsedNanos) {
         for (Account pulse : pulses) {
             pulse.setRealTime(pulse.takeCpuNanos() <= MOST_FOR_A_PULSE * elapsedNanos);
+        }
+        for (Account account : storing) {
+            account.setRealTime(account.takeCpuNanos() <= MOST_OF_ONE_CORE * elapsedNanos && storing.size() < cores);
         }
         long busiestNanos = 0;
         long totalNanos = 0;

@@ -29,7 +29,7 @@ final class UrgentThreads {
     private static final long HURRY_PAUSE_MS = 1_000;
 
     /** Above its subjects, or they could keep it from running, and far below the kernel's own threads. */
-    private static final int GOVERNORS_PRIORITY = Urgency.values().length + 1;
+    private static final int GOVERNORS_PRIORITY = Urgency.PULSE.rank() + 1;
 
     /** With fewer cores a preferred thread would take much from the rest, and small nodes have no optimising compiler. */
     private static final int LEAST_CORES_TO_PREFER = 4;
@@ -58,16 +58,17 @@ final class UrgentThreads {
     }
 
     /** Call it on the thread that is urgent. */
-    @SuppressWarnings("EnumOrdinal")
     void enrol(Urgency urgency) {
         if (allowed.join()) {
-            ThreadScheduling thread = new ThreadScheduling(urgency.ordinal() + 1);
+            ThreadScheduling thread = new ThreadScheduling(urgency.rank());
             preferCaller();
-            if (urgency == Urgency.PULSE) {
-                loop.execute(() -> governor.addPulse(thread));
-            } else {
-                loop.execute(() -> governor.add(thread));
-            }
+            loop.execute(() -> {
+                switch (urgency) {
+                    case PULSE -> governor.addPulse(thread);
+                    case STORING -> governor.addStoring(thread);
+                    default -> governor.add(thread);
+                }
+            });
         }
     }
 

@@ -104,6 +104,33 @@ class RealTimeGovernorTest {
     }
 
     @Test
+    void aControllersThreadIsInRealTimeHoweverLongItHasWaitedUnlessItFillsItsCore() {
+        FakeThread shards = new FakeThread();
+        governor.addStoring(shards);
+        shards.cpuNanos += 20;
+        shards.waitedNanos += 80;
+        governor.review(100);
+        assertThat(shards.realTime).isTrue();
+
+        shards.cpuNanos += 90;
+        governor.review(100);
+        assertThat(shards.realTime).isFalse();
+        shards.cpuNanos += 70;
+        governor.review(100);
+        assertThat(shards.realTime).isTrue();
+    }
+
+    @Test
+    void aControllerWithNoCoreToSpareKeepsOrdinaryThreads() {
+        List<FakeThread> oneForEachCore = List.of(new FakeThread(), new FakeThread());
+        oneForEachCore.forEach(governor::addStoring);
+
+        governor.review(100);
+
+        assertThat(oneForEachCore).noneMatch(thread -> thread.realTime);
+    }
+
+    @Test
     void linuxCountsAThreadsOwnTimeAndChangesItsPolicyIfItMay() throws Exception {
         assumeTrue(Transport.EPOLL);
         FutureTask<String> policies = new FutureTask<>(() -> {
