@@ -423,3 +423,4 @@ The samples show two causes. One controller led every shard after each fault, an
 11. Does `national-event` now survive the loss of a data centre on six controllers, at an ordinary MTU?
 12. A controller's shards wait for a core for as long as they run. Which priority ends that? Change it every few seconds within one run, so that the hosts' noise falls on all alike.
 13. What do these and the mends of a starved lane change at two million, with default settings? Does real time for the shards help through faults?
+14. What gives way first, on the way to 15,000 sites and 500,000 changes a second, on three, six and nine controllers? Synthetic sites are enough for that.
