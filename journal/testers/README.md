@@ -5,3 +5,5 @@ Each file is one tester's report as that model wrote it, with its paths. Their s
 [congestion-and-leaves](congestion-and-leaves.md) tried the inferred reading and the upstream IGMP host on real packets.
 
 [swamped-controllers](swamped-controllers.md) tried the agents' back-off and resting standbys behind a slow line.
+
+[real-time-for-the-log](real-time-for-the-log.md) tried three controllers with real-time shards on six crowded cores.
