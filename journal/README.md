@@ -113,6 +113,7 @@ Read these first. They shaped the product most.
 - [copies-feed-an-overload](copies-feed-an-overload.md): Why a pause of one second slowed requests for five.
 - [a-swamped-controller](a-swamped-controller.md): A collapse after the loss of a data centre, what fed it, and why it is not mended.
 - [the-logs-links](the-logs-links.md): What kept that collapse going: BBR, and repeats that were passed on ahead of the log.
+- [real-time-for-the-log](real-time-for-the-log.md): Why a controller's shards run in real time, with five priorities tried within one run.
 - [a-cold-controller](a-cold-controller.md): A restarted controller leads nothing for 20 s, and why the goals for a failover are still missed.
 - [commit-rounds](commit-rounds.md): A leader's shards commit together as soon as the last commit ends, which halves a store for 1.8 cores.
 - [a-records-way](a-records-way.md): Sites ease off as a queue begins, shards keep to one thread, and memory comes with the audience. Priority and other collectors gained nothing.
