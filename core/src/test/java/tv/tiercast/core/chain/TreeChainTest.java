@@ -9,6 +9,7 @@ import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.lineup.LinkTerms;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.testing.OpenBug;
 
 /** A running site gets the branches east and west. The TV is behind east, and the newcomer behind west. */
 class TreeChainTest extends ScriptedChain {
@@ -89,5 +90,21 @@ class TreeChainTest extends ScriptedChain {
         await(() -> LinkBudgets.effectiveKbps(forwarder.delivered().budget())[1] == 100);
         assertThat(LinkBudgets.configsOf(forwarder.delivered().budget()).get(0).getPutOff())
                 .isFalse();
+    }
+
+    /** The site cannot know of the ring's cut, so it mends that as soon as it hears. */
+    @Test
+    void aBranchsEarlyCutKeepsTheRingWithinADeclarationThatIsOnItsWay() {
+        owner.hearsControllers = false;
+        long revision = shard.declare(10_000);
+        site.readLink("east", 5_000);
+        await(() -> tv.kbps == 4_500);
+
+        OpenBug.breaks(
+                "A branch's cut overfills a link above it.",
+                () -> assertThat(forwarder.delivered().loadKbps()).isLessThanOrEqualTo(10_000));
+        owner.hearsControllers = true;
+        await(() -> shard.keeper.isInForce(revision));
+        assertThat(forwarder.delivered().loadKbps()).isLessThanOrEqualTo(10_000);
     }
 }

@@ -1,7 +1,6 @@
 package tv.tiercast.core.plan.tree;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.LinkTree;
 import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.core.plan.solve.Preference;
@@ -30,9 +29,7 @@ final class GiveWay {
             }
         }
         // A shared stream takes all its boxes along.
-        return Arrays.stream(plan.harmSince(mark), 0, keptLevel + 1).allMatch(harm -> harm == 0)
-                && IntStream.range(0, plan.tree.size()).noneMatch(plan::isOver)
-                && plan.channels.stream().noneMatch(channel -> isCrowded(channel.uplink, plan));
+        return Arrays.stream(plan.harmSince(mark), 0, keptLevel + 1).allMatch(harm -> harm == 0) && plan.fits();
     }
 
     private static boolean isCrowded(LinkFeed uplink, TreePlan plan) {
