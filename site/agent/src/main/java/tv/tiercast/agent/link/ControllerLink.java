@@ -383,7 +383,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     void read(byte[] bytes) throws InvalidProtocolBufferException {
         ControllerFrame frame = ControllerFrame.parseFrom(bytes);
         progress.onFrame();
-        path.onLinkSpoke();
+        path.onLinkSpoke(frame.getEcho().getAgentMs());
         // A presence comes before any record on a link, and only releases that are too old leave the time out.
         if (frame.hasPresence() && frame.getPresence().getWallMs() == 0) {
             refuse(Release.TOO_OLD);

@@ -41,6 +41,7 @@ final class DatagramDoubt {
 
     private long heardMs;
     private long longestWaitMs;
+    private long linkEchoedMs;
     private boolean sentSinceLinkSpoke;
     private int missed;
     private long firstMissedMs;
@@ -68,18 +69,22 @@ final class DatagramDoubt {
         }
         heardMs = nowMs;
         // A wait that the link has beaten is the path's, and not the controller's.
-        long waitMs = missed > 0 ? 0 : Math.min(LONGEST_USUAL_WAIT_MS, nowMs - unseenSinceMs);
-        longestWaitMs = Math.max(longestWaitMs * 3 / 4, waitMs);
+        long itsMs = counter > sent - REMEMBERED ? sentMs[(int) (counter % REMEMBERED)] : unseenSinceMs;
+        boolean beaten = linkEchoedMs > itsMs;
+        long waitMs = missed == 0 ? nowMs - unseenSinceMs : beaten ? 0 : nowMs - itsMs;
+        longestWaitMs = Math.max(longestWaitMs * 3 / 4, Math.min(LONGEST_USUAL_WAIT_MS, waitMs));
         for (long each = Math.max(seen, sent - REMEMBERED) + 1; each <= counter; each++) {
             onFate(sentBytes[(int) (each % REMEMBERED)], (bits >>> (counter - each) & 1) != 0);
         }
         seen = counter;
         unseenSinceMs = sentMs[(int) ((Math.max(seen, sent - REMEMBERED) + 1) % REMEMBERED)];
-        missed = isOverdue(nowMs) ? missed : 0;
+        missed = beaten && isOverdue(nowMs) ? missed : 0;
     }
 
-    void onLinkSpoke(long nowMs) {
-        if (sentSinceLinkSpoke && isAtFault(nowMs)) {
+    /** The link has beaten a datagram only if it echoes a later time. In a queue that both share, it never does. */
+    void onLinkSpoke(long echoedMs, long nowMs) {
+        linkEchoedMs = Math.max(linkEchoedMs, echoedMs);
+        if (sentSinceLinkSpoke && echoedMs > unseenSinceMs && isAtFault(nowMs)) {
             firstMissedMs = missed == 0 ? nowMs : firstMissedMs;
             missed = Math.min(MISSED_IF_LASTING, missed + 1);
             longestWaitMs = 0;

@@ -95,8 +95,8 @@ final class DatagramPath {
         return loss.isUnderWay();
     }
 
-    void onLinkSpoke() {
-        doubt.onLinkSpoke(clock.nowMs());
+    void onLinkSpoke(long echoedMs) {
+        doubt.onLinkSpoke(echoedMs, clock.nowMs());
     }
 
     /** Whether only the link reaches the controller in time. */

@@ -65,6 +65,16 @@ class SparedLeaderTest {
         assertThat(counts.count("copies")).isZero();
     }
 
+    /** It is too short for them to count as swamped. */
+    @Test
+    void copiesEndInAQueueThatLinksAndDatagramsShare() {
+        play(IDLE, 18_000, 24_000, (leader, agent) -> world.machines().stream()
+                .filter(SparedLeaderTest::isController)
+                .forEach(controller -> world.network().setRoundTrip(controller, agent, Duration.ofMillis(240))));
+
+        assertThat(counts.count("copies")).isZero();
+    }
+
     @Test
     void aFollowerSendsOnlyTheReceiptsThatItHasBeenAskedFor() {
         play(FAILOVER, 5_000, 16_000, (leader, agent) -> {});
