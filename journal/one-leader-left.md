@@ -23,6 +23,7 @@ The higher figures for links are of a leader that was 24 s old and short of CPU.
 | An unread question on a link counted as a lag, which drew the next question. | One is under way at a time, unless a backlog is coming. | 12 in place of 24 |
 | A revision was confirmed by datagram even when the question behind it took the link. Nothing answered that datagram, so the path to each follower seemed blocked from the first idle question on. A failover then copied its posts to the links, and a late leader made all paths late at once. | The confirmation goes the question's way. | No copies in place of 25 |
 | A follower that had been asked to relay once sent all the site's receipts for 3 s. In a failover every site asks, so receipts doubled or tripled, and the cold controller sent its share. | It sends those that it has been asked for. | 2 spare receipts in place of 92 |
+| Once copies had begun, any frame on the link counted as having beaten a datagram, and behind a long round trip some datagram is always overdue. So the copies never ended. A cold start of 6,000 synthetic sites on three controllers showed that. | The link must echo a later time than the datagram's, and a datagram that it has not beaten ends the doubt. | No copied appends in place of 58, 5 s after a loss |
 
 The third was found by chance. `BlockedDatagramsTest` had one copy in two seeds of eight, and the other changes made its pinned seed one of those.
 

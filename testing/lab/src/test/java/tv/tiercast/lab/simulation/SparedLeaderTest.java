@@ -14,6 +14,7 @@ import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimNetwork.DatagramFaults;
 import tv.tiercast.simulator.World;
 
 /** After a fault one controller may lead every shard, near its limit. Its queue drains only if the sites do not answer it with more. */
@@ -65,14 +66,16 @@ class SparedLeaderTest {
         assertThat(counts.count("copies")).isZero();
     }
 
-    /** It is too short for them to count as swamped. */
+    /** An agent that starts in such a queue takes it for the length of its path. */
     @Test
-    void copiesEndInAQueueThatLinksAndDatagramsShare() {
-        play(IDLE, 18_000, 24_000, (leader, agent) -> world.machines().stream()
-                .filter(SparedLeaderTest::isController)
-                .forEach(controller -> world.network().setRoundTrip(controller, agent, Duration.ofMillis(240))));
+    void copiesEndAfterALossInAQueueThatLinksAndDatagramsShare() {
+        play(FLEET.replace("round_trip_ms: 10", "round_trip_ms: 800") + "zaps_per_hour: 1800", 20_000, 24_000, (leader, agent) -> {
+            world.network().setSealedFaults(new DatagramFaults(1, 0, 0, Duration.ZERO));
+            world.after(Duration.ofSeconds(3), () -> world.network().setSealedFaults(DatagramFaults.NONE));
+        });
 
-        assertThat(counts.count("copies")).isZero();
+        assertThat(counts.count("appends")).isPositive();
+        assertThat(counts.count("copied appends")).isZero();
     }
 
     @Test
@@ -108,6 +111,7 @@ class SparedLeaderTest {
                 int questions = sent.hasQuestion() ? 1 : 0;
                 if (onLink) {
                     counts.add("copies", sent.getHearsNoDatagrams() ? 1 : 0);
+                    counts.add("copied appends", sent.getHearsNoDatagrams() && !sent.hasQuestion() ? 1 : 0);
                     counts.add("questions on the leader's links", isLeader(to) ? questions : 0);
                 } else {
                     counts.add("questions", questions);
