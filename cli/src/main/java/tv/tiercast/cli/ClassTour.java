@@ -42,7 +42,7 @@ public final class ClassTour {
         for (String node : List.of("agent", "forwarder")) {
             require(node, "--version");
         }
-        ShadowSite.play(Credentials.load(keys.resolve("controller-0")), CUTS);
+        ShadowSite.play(Credentials.load(keys.resolve("controller-0")), CUTS, false);
     }
 
     private static void tourCluster(Path keys, String data) throws IOException {

@@ -1,7 +1,9 @@
 package tv.tiercast.cli.rehearsal;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.OperationFailedException;
@@ -21,6 +23,12 @@ public final class Rehearsals {
     private static final int LATER_CUTS = 60;
 
     private static final Duration PAUSE = Duration.ofMinutes(5);
+
+    /** A first audience has joined by then, and a machine that is always full must be warm in the end. */
+    private static final Duration LONGEST_GIVING_WAY = Duration.ofMinutes(1);
+
+    private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+    private static final int SPARE_LOOKS = 3;
 
     /**
      * Saves 4 s of CPU at the start and 20 MB, but makes a first cut five times slower. The lab sets it where all of a
@@ -43,12 +51,27 @@ public final class Rehearsals {
         int cuts = FIRST_CUTS;
         while (true) {
             try {
-                ShadowSite.play(credentials, cuts);
+                rehearse(credentials, cuts);
                 cuts = LATER_CUTS;
             } catch (OperationFailedException e) {
                 LOG.info("A rehearsal of cuts on a made-up site ended early, and will be repeated: {}", e.getMessage());
             }
             Uninterruptibles.sleepUninterruptibly(PAUSE);
+        }
+    }
+
+    /** The first round waits for nothing, so that a cut's classes are loaded. The others wait while the machine is full. */
+    private static void rehearse(Credentials credentials, int cuts) {
+        Stopwatch begun = Stopwatch.createStarted();
+        BooleanSupplier givesWay = () -> begun.elapsed().compareTo(LONGEST_GIVING_WAY) < 0;
+        SpareTime spare = new SpareTime(SpareTime::threadsWaitNanos);
+        int left = ShadowSite.play(credentials, cuts, true).cutsLeft();
+        while (left > 0) {
+            for (int looks = 0; looks < SPARE_LOOKS && givesWay.getAsBoolean(); ) {
+                Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);
+                looks = spare.findsMachineFull() ? 0 : looks + 1;
+            }
+            left = ShadowSite.play(credentials, left, givesWay.getAsBoolean()).cutsLeft();
         }
     }
 }

@@ -62,13 +62,22 @@ public final class ShadowSite implements LinkHandler {
     /** A planner that runs a few times a second would stay uncompiled for hours. */
     private static final int REQUESTS_PER_CUT = 4;
 
-    private final CompletableFuture<Integer> finished = new CompletableFuture<>();
+    /**
+     * How far a rehearsal has come.
+     *
+     * @param cutsHeard how often a viewer heard of a cut
+     * @param cutsLeft by a rehearsal that has given way
+     */
+    public record Played(int cutsHeard, int cutsLeft) {}
+
+    private final CompletableFuture<Played> finished = new CompletableFuture<>();
     private final SpareTime spare = new SpareTime(SpareTime::threadsWaitNanos);
     private final Loop loop;
     private final ShadowController controller;
     private final ShadowViewers viewers;
     private final Redialer monitor;
     private final int cuts;
+    private final boolean givesWay;
 
     private int cutsMade;
     private int operatorCutsMade;
@@ -77,9 +86,9 @@ public final class ShadowSite implements LinkHandler {
     private long restsUntilMs;
     private long readingKbps = ShadowController.BUDGET_KBPS;
 
-    private ShadowSite(Function<Identity.Role, Platform> parts, int cuts) {
-
+    private ShadowSite(Function<Identity.Role, Platform> parts, int cuts, boolean givesWay) {
         this.cuts = cuts;
+        this.givesWay = givesWay;
         Platform outside = parts.apply(Identity.Role.CONTROLLER);
         TicketKey master = MasterKeys.generate(1, outside::randomLong);
         SiteSet sites = SiteSet.of(IntStream.of(SITE));
@@ -104,15 +113,14 @@ public final class ShadowSite implements LinkHandler {
     /**
      * Makes a site, cuts its link so many times, cuts it as an operator would, and takes it down again.
      *
-     * @return how often a viewer heard of a cut
+     * @param givesWay whether it ends after a round in which the machine had no idle core, since even a site at rest takes some
      * @throws OperationFailedException if the site fails or stands still
      */
-    public static int play(Credentials credentials, int cuts) {
-
+    public static Played play(Credentials credentials, int cuts, boolean givesWay) {
         try (Backstage unused = Backstage.enter();
                 RealPlatform real = RealPlatform.start(credentials)) {
             PrivateNetwork network = new PrivateNetwork(real, credentials.identity());
-            ShadowSite site = new ShadowSite(role -> new ShadowPlatform(real, network.viewOf(role)), cuts);
+            ShadowSite site = new ShadowSite(role -> new ShadowPlatform(real, network.viewOf(role)), cuts, givesWay);
             site.loop.every(STEP_MS, MILLISECONDS, site::step);
             Object outcome = CompletableFuture.anyOf(site.finished, real.failure())
                     .exceptionally(Throwable::getCause)
@@ -120,7 +128,7 @@ public final class ShadowSite implements LinkHandler {
             if (outcome instanceof OperationFailedException failure) {
                 throw failure;
             }
-            return (Integer) outcome;
+            return (Played) outcome;
         }
     }
 
@@ -140,7 +148,7 @@ public final class ShadowSite implements LinkHandler {
                 read(ShadowController.BUDGET_KBPS);
                 controller.liftCut();
                 depth = 0;
-                restsUntilMs = nowMs + spare.restMs();
+                rest(nowMs);
             }
         } else if (inRound) {
             cutLink(readingKbps);
@@ -149,10 +157,18 @@ public final class ShadowSite implements LinkHandler {
         }
     }
 
+    private void rest(long nowMs) {
+        long restMs = spare.restMs();
+        restsUntilMs = nowMs + restMs;
+        if (givesWay && restMs == SpareTime.LONGEST_REST_MS && cutsMade < cuts) {
+            finished.complete(new Played(viewers.cutsHeard(), cuts - cutsMade));
+        }
+    }
+
     private void beginRound(long nowMs) {
         steppedMs = nowMs;
         if (operatorCutsMade == OPERATOR_CUTS) {
-            finished.complete(viewers.cutsHeard());
+            finished.complete(new Played(viewers.cutsHeard(), 0));
         } else if (cutsMade < cuts) {
             cutLink(controller.ledger().loadKbps());
         } else if (nowMs - controller.servingSinceMs() > OPERATOR_AFTER_MS) {

@@ -14,8 +14,11 @@ import java.util.function.LongSupplier;
 final class SpareTime {
     private static final long REST_PER_WAIT = 20;
 
-    /** So that a machine which is always busy is warm in the end, and the made-up viewers are not taken for dark. */
-    private static final long LONGEST_REST_MS = 2_000;
+    /** A machine that calls for so long a rest has no idle core. */
+    static final long LONGEST_REST_MS = 2_000;
+
+    /** Longer than a scheduler's slice. */
+    private static final long TRIAL_NANOS = 10_000_000;
 
     private final LongSupplier waitedNanos;
     private long seenNanos;
@@ -30,6 +33,16 @@ final class SpareTime {
         long beforeNanos = seenNanos;
         seenNanos = waitedNanos.getAsLong();
         return Math.min(LONGEST_REST_MS, NANOSECONDS.toMillis(REST_PER_WAIT * (seenNanos - beforeNanos)));
+    }
+
+    /** Whether the calling thread, if it computes for a moment, must wait for a core for half of that. */
+    boolean findsMachineFull() {
+        long beforeNanos = waitedNanos.getAsLong();
+        long startNanos = System.nanoTime();
+        while (System.nanoTime() - startNanos < TRIAL_NANOS) {
+            Thread.onSpinWait();
+        }
+        return 2 * (waitedNanos.getAsLong() - beforeNanos) > TRIAL_NANOS;
     }
 
     /** As Linux counts it; 0 elsewhere. */

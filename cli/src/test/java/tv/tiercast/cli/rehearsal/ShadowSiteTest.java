@@ -35,7 +35,7 @@ class ShadowSiteTest {
         List<CutStage> announced = new CopyOnWriteArrayList<>();
         CutStage.listen((stage, site) -> announced.add(stage));
         try {
-            assertThat(ShadowSite.play(credentials(), 6)).isGreaterThan(ShadowViewers.COUNT);
+            assertThat(ShadowSite.play(credentials(), 6, false).cutsHeard()).isGreaterThan(ShadowViewers.COUNT);
         } finally {
             CutStage.listen((stage, site) -> {});
         }
@@ -46,10 +46,10 @@ class ShadowSiteTest {
     @Test
     void itLeavesNoThreadBehind() throws InterruptedException {
         Credentials credentials = credentials();
-        ShadowSite.play(credentials, 1);
+        ShadowSite.play(credentials, 1, false);
         Set<Thread> before = Thread.getAllStackTraces().keySet();
 
-        ShadowSite.play(credentials, 1);
+        ShadowSite.play(credentials, 1, false);
 
         for (Thread thread : Sets.difference(Thread.getAllStackTraces().keySet(), before)) {
             // An idle thread for looking up names ends by itself, after a minute.

@@ -50,7 +50,9 @@ final class ChainWriter implements Tenure {
     private boolean interrupted;
 
     private boolean owesRecord;
-    private boolean plansBlind;
+    /** Requests up to this one are planned without measurements. Later ones are not, or a stream of them would starve every raise. */
+    private long blindThroughSeq;
+
     private long plannedSeq;
     private long restsUntilMs;
 
@@ -110,6 +112,12 @@ final class ChainWriter implements Tenure {
         return Outcome.GOES_ON;
     }
 
+    void installStored() {
+        if (installer.outcome() == Outcome.GOES_ON) {
+            installer.installStored();
+        }
+    }
+
     @Override
     public long dueAtMs() {
         long dueMs = hasWorkAtMs();
@@ -158,8 +166,10 @@ final class ChainWriter implements Tenure {
                 ? planner.cut(parent, parts.draft().recordOf(early), early.budget(), world.nowMs())
                         .setEarly(true)
                 : refit(parent);
-        plansBlind |= installer.agedVoids() >= MAX_AGED_VOIDS && world.nowMs() >= installer.takesDeadlinesAtMs();
         write(record, parent.version());
+        if (installer.agedVoids() >= MAX_AGED_VOIDS && world.nowMs() >= installer.takesDeadlinesAtMs()) {
+            blindThroughSeq = Math.max(plannedSeq, parent.throughSeq() + unplanned().size());
+        }
         riders.onVoided(parent.version());
         installer.onVoided(uncut);
         if (early == null) {
@@ -201,7 +211,6 @@ final class ChainWriter implements Tenure {
                 continue;
             }
             Work work = new Work(unplanned(), newBudget(), riders.room(chain));
-            plansBlind &= !work.requests().isEmpty();
             SiteRecord.Builder record =
                     room.isShort(world.nowMs()) ? planWithinTheSwitch(work, catalog) : plan(work, catalog);
             if (record == null && !owesRecord) {
@@ -215,7 +224,7 @@ final class ChainWriter implements Tenure {
 
     private SiteRecord.@Nullable Builder plan(Work work, Lineup catalog) {
         Function<Work, SiteRecord.@Nullable Builder> blind = less -> planBlind(less, catalog);
-        return plansBlind
+        return !work.requests().isEmpty() && chain.end().throughSeq() < blindThroughSeq
                 ? rides.avoid(blind.apply(work), work, chain.end(), blind)
                 : rides.plan(
                         work,

@@ -303,6 +303,14 @@ public final class SiteSteward {
         return cut == null ? () -> {} : () -> parts.draft().plan(cut);
     }
 
+    /** The part of {@link #advance} that cannot wait, since a stored record expires unless it is soon installed. */
+    public void installStored() {
+        parts.limits().forgetDropsIfUnheard();
+        if (tenure instanceof ChainWriter writer) {
+            writer.installStored();
+        }
+    }
+
     /** Does all that is due. */
     public void advance() {
         parts.limits().forgetDropsIfUnheard();

@@ -67,6 +67,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
     private final Pulse pulse;
     private final CutsFirst cuts;
     private final CutRounds rounds;
+    private final PlanningTurns turns;
     private final Consumer<Topology> topologies;
     private final Queue<GuardedSite> woken = new ArrayDeque<>();
 
@@ -84,6 +85,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         this.loop = loop;
         clock = new SiteClock(platform, loop);
         cuts = new CutsFirst(loop);
+        turns = new PlanningTurns(loop, cuts, site -> advance(sites.get(site)), () -> flush(clock.nowMs()));
         ControllerPort port = new ControllerPort(platform.network(), loop);
         settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings, port, catalogs)));
         forwarder = new ForwarderLink(clock, this);
@@ -230,8 +232,6 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
                 ladders, door, cuts.holdingFor(platform.network().bursts()), platform::crew, clock::sleptUntilMs);
         Allowance takeovers = new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0);
         SiteLogLines log = new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop);
-        PlanningTurns turns =
-                new PlanningTurns(loop, cuts, site -> advance(sites.get(site)), () -> flush(clock.nowMs()));
         double count = settings.sites().size();
         for (LinkGroup group : groups) {
             LaneServices services = new LaneServices(
@@ -263,7 +263,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         sites.values().forEach(site -> chores.add(() -> advance(site)));
         chores.add(() -> flush(clock.nowMs()));
         SiteSweep sweep = new SiteSweep(loop, chores, cuts::holdsLane);
-        loop.every(TICK_MS, MILLISECONDS, () -> tick(viewers, turns, sweep));
+        loop.every(TICK_MS, MILLISECONDS, () -> tick(viewers, sweep));
     }
 
     private void wake(AgentSite site) {
@@ -284,6 +284,9 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
 
     private void advanceWoken() {
         rounds.run();
+        if (turns.isBehind()) {
+            forwarder.sendNow(clock.nowMs()); // the records that have just been stored
+        }
         // A site that wakes itself again waits for the next turn.
         long endNanos = loop.nowNanos() + WOKEN_SLICE_NANOS;
         for (int due = woken.size();
@@ -298,7 +301,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
         }
     }
 
-    private void tick(ViewerLane viewers, PlanningTurns turns, SiteSweep sweep) {
+    private void tick(ViewerLane viewers, SiteSweep sweep) {
         viewers.calls().onTick(turns.isBehind());
         pulse.onLaneTick();
         long nowMs = clock.tick();

@@ -13,7 +13,7 @@ final class ThreadScheduling implements RealTimeGovernor.Subject {
     private static final int PRIO_PROCESS = 0;
 
     /** Three times an ordinary thread's share. */
-    private static final int PREFERRED_NICE = -5;
+    private static final int PREFERRED_NICE = Integer.getInteger("nice", -5);
 
     private static final class Libc {
         static {

@@ -1,7 +1,7 @@
 package tv.tiercast.agent.site;
 
 import com.google.common.primitives.Longs;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import java.util.function.IntConsumer;
 import tv.tiercast.runtime.Loop;
 
@@ -19,11 +19,20 @@ public final class PlanningTurns {
     /** A slice also ends after so many records for each millisecond of it, which are then sent on their way. */
     private static final int RECORDS_PER_SLICE = 64;
 
+    /** A site that has waited so long plans a record at its next chance, however little of a core the lane has. Its raises are due too. */
+    private static final long OVERDUE_NANOS = 400_000_000;
+
+    private static final int NOBODY = -1;
+
     private final Loop loop;
     private final CutsFirst cuts;
     private final IntConsumer advance;
     private final Runnable flush;
-    private final IntLinkedOpenHashSet waiting = new IntLinkedOpenHashSet();
+    /** In the order of their turns, each with the time since when it has waited. */
+    private final Int2LongLinkedOpenHashMap waiting = new Int2LongLinkedOpenHashMap();
+
+    /** The site whose turn has come, until it asks for it. It keeps its place if other work has used the slice up by then. */
+    private int called = NOBODY;
 
     private boolean begun;
     private long beganNanos;
@@ -42,11 +51,13 @@ public final class PlanningTurns {
     /** Whether the site may plan one more record now. If not, it is advanced again when its turn has come. */
     boolean take(int site) {
         begin(SLICE_NANOS);
-        if (!hasTime()) {
+        called = site == called ? NOBODY : called;
+        if (!hasTime() && !(isFree() && isOverdue(site))) {
             endedNanos = waiting.isEmpty() ? loop.nowNanos() : endedNanos;
-            waiting.add(site);
+            waiting.putIfAbsent(site, loop.nowNanos());
             return false;
         }
+        waiting.remove(site);
         records++;
         return true;
     }
@@ -66,9 +77,16 @@ public final class PlanningTurns {
         }
     }
 
+    private boolean isOverdue(int site) {
+        return waiting.containsKey(site) && loop.nowNanos() - waiting.get(site) > OVERDUE_NANOS;
+    }
+
+    private boolean isFree() {
+        return !cuts.holdsLane() && !loop.isHurried();
+    }
+
     private boolean hasTime() {
-        return !cuts.holdsLane()
-                && !loop.isHurried()
+        return isFree()
                 && (records == 0
                         || (records < RECORDS_PER_SLICE * sliceNanos / SLICE_NANOS
                                 && loop.nowNanos() - beganNanos < sliceNanos));
@@ -81,7 +99,9 @@ public final class PlanningTurns {
         }
         begin(Longs.constrainToRange(SHARE * (loop.nowNanos() - endedNanos), SLICE_NANOS, LONGEST_SLICE_NANOS));
         while (!waiting.isEmpty() && hasTime()) {
-            advance.accept(waiting.removeFirstInt());
+            called = waiting.firstIntKey();
+            advance.accept(called);
+            waiting.remove(called); // it had nothing left to plan
         }
         flush.run();
         endedNanos = loop.nowNanos();

@@ -172,6 +172,9 @@ final class SiteRecords {
         if (receipt.hasOwner()) {
             site.observe(receipt.getOwner());
         }
+        if (site.lane.turns().isBehind()) {
+            steward.installStored(); // it would otherwise queue behind other sites' surveys and plans
+        }
     }
 
     void take(ForwarderEvent event, long nowMs) {
