@@ -1,6 +1,7 @@
 package tv.tiercast.runtime.real;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -41,11 +42,35 @@ final class ThreadScheduling implements RealTimeGovernor.Subject {
 
     /** Gives the calling thread a larger share for whenever it is not in real time, if the system allows that. */
     static void preferCaller() {
-        int caller = Libc.gettid();
+        prefer(Libc.gettid());
+    }
+
+    /** The same for the JVM's quick compiler. Until that has reached a method, the method takes some twenty times as long. */
+    static void preferQuickCompiler() {
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            for (Path thread : threads) {
+                if (nameOf(thread).startsWith("C1 Compiler") && !Boolean.getBoolean("noC1")) {
+                    prefer(Integer.parseInt(thread.getFileName().toString()));
+                }
+            }
+        } catch (IOException e) {
+            // Without /proc it keeps an ordinary share.
+        }
+    }
+
+    private static String nameOf(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm"));
+        } catch (IOException hasEnded) {
+            return "";
+        }
+    }
+
+    private static void prefer(int thread) {
         int[] noPriority = {0};
         // The flag keeps the threads that this one starts from inheriting the share.
-        Libc.sched_setscheduler(caller, SCHED_OTHER | SCHED_RESET_ON_FORK, noPriority);
-        Libc.setpriority(PRIO_PROCESS, caller, Math.min(PREFERRED_NICE, Libc.getpriority(PRIO_PROCESS, caller)));
+        Libc.sched_setscheduler(thread, SCHED_OTHER | SCHED_RESET_ON_FORK, noPriority);
+        Libc.setpriority(PRIO_PROCESS, thread, Math.min(PREFERRED_NICE, Libc.getpriority(PRIO_PROCESS, thread)));
     }
 
     /** Whether whoever started the process asked it to give way to others. */

@@ -111,6 +111,9 @@ final class UrgentThreads {
             LOG.info("Running without real-time priority, so a cut is slower on a busy machine: {}", obstacle);
             return false;
         }
+        if (cores >= LEAST_CORES_TO_PREFER) {
+            ThreadScheduling.preferQuickCompiler();
+        }
         ThreadScheduling own = new ThreadScheduling(GOVERNORS_PRIORITY);
         // Loading and linking code may spin, and nothing would stop the governor. So it first runs all of its own as an
         // ordinary thread, down to a turn of its timer.
