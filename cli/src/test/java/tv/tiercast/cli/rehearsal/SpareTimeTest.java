@@ -19,4 +19,11 @@ class SpareTimeTest {
         waitedNanos += 60_000_000_000L;
         assertThat(spare.restMs()).isEqualTo(2_000);
     }
+
+    @Test
+    void aMachineIsFullIfAMomentsWorkWaitsForACore() {
+        assertThat(spare.findsMachineFull()).isFalse();
+        assertThat(new SpareTime(() -> waitedNanos += 8_000_000).findsMachineFull())
+                .isTrue();
+    }
 }

@@ -44,6 +44,9 @@ final class ModelAgent implements SiteWorld {
     final Pipe forwarderEvents;
     boolean alive = true;
     boolean sendsToControllers = true;
+    /** A lane that is short of its core plans no more than these, until it is given more. */
+    long recordsAllowed = Long.MAX_VALUE;
+
     boolean hearsControllers = true;
     boolean dialsForwarder = true;
     boolean tells = true;
@@ -329,7 +332,9 @@ final class ModelAgent implements SiteWorld {
 
     @Override
     public boolean hasTimeToPlan() {
-        return recordsLeft-- > 0;
+        boolean hasTime = recordsLeft-- > 0 && recordsAllowed > 0;
+        recordsAllowed -= hasTime ? 1 : 0;
+        return hasTime;
     }
 
     @Override

@@ -7,6 +7,9 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.forwarder.Rejected;
 
 /** What an owner's tail may and may not do to viewers. */
@@ -182,6 +185,48 @@ class VoidingTest extends ScriptedChain {
 
         assertThat(newcomer.admitted).isSameAs(join);
         assertThat(site.judge.cases.get(ChainJudge.Case.VOID)).isEqualTo(2);
+    }
+
+    @Test
+    void butOnlyThoseThatWaitedThenSoAStreamOfRequestsStarvesNoRaise() {
+        lowerLink(tv, 800);
+        site.tripMs = 200;
+        site.reportAgeMs = 4_700;
+        run(1_000);
+
+        for (int turn = 0; turn < 80; turn++) {
+            owner.recordsAllowed = 0;
+            site.ask(site.addViewer("tv", Priority.STANDARD), 2);
+            run(50);
+            owner.recordsAllowed = 1;
+            run(50);
+            if (site.judge.cases.getOrDefault(ChainJudge.Case.VOID, 0) >= 2) {
+                site.reportAgeMs = 1_000;
+                tv.link = ModelSite.FAST;
+            }
+        }
+
+        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
+    }
+
+    @Test
+    void aStoredRecordCanBeInstalledWithoutATurn() {
+        Request join = storeUnheard(newcomer, 2);
+        Chain chain = owner.steward.chain();
+        owner.toForwarder.hold(true);
+        owner.steward.onReceipt(
+                SiteReceipt.newBuilder()
+                        .setAsker(chain.base().owner().getClockId())
+                        .setStoredVersion(chain.end().version())
+                        .build(),
+                owner.nowMs());
+        assertThat(owner.toForwarder.isEmpty()).isTrue();
+
+        owner.steward.installStored();
+
+        assertThat(owner.toForwarder.isEmpty()).isFalse();
+        owner.toForwarder.hold(false);
+        await(() -> newcomer.admitted == join);
     }
 
     @Test

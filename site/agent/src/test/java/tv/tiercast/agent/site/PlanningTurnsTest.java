@@ -11,8 +11,11 @@ class PlanningTurnsTest extends HandLoop {
     private final StringBuilder done = new StringBuilder();
 
     private final CutsFirst cuts = new CutsFirst(this);
-    private final PlanningTurns turns = new PlanningTurns(this, cuts, this::plan, () -> {});
+    private final PlanningTurns turns = new PlanningTurns(this, cuts, this::advance, () -> {});
     private long recordNanos = 400_000;
+
+    /** For the reports and the survey that come before a site's plan. */
+    private long choresNanos;
 
     @Test
     void theLaneReadsItsSocketsAfterEachMillisecond() {
@@ -48,6 +51,31 @@ class PlanningTurnsTest extends HandLoop {
         want(3, 6);
 
         assertThat(finish()).isEqualTo("111|111|233|111|333|111|3|");
+    }
+
+    @Test
+    void aSiteWhoseChoresUseUpTheSliceKeepsItsPlace() {
+        want(1, 4);
+        want(2, 1);
+        want(3, 1);
+        recordNanos = 0;
+        choresNanos = 600_000;
+
+        assertThat(finish()).isEqualTo("111|1|2|3|");
+    }
+
+    @Test
+    void aSiteThatHasWaitedLongPlansOneRecordAtItsNextChanceUnlessACutIsUnderWay() {
+        want(1, 4);
+        want(2, 2);
+        want(3, 1);
+        nowNanos += 500_000_000;
+
+        plan(2);
+        cuts.note(1, true);
+        plan(3);
+
+        assertThat(done).hasToString("1112");
     }
 
     @Test
@@ -106,6 +134,11 @@ class PlanningTurnsTest extends HandLoop {
 
     private void want(int site, int records) {
         wanted[site] = records;
+        plan(site);
+    }
+
+    private void advance(int site) {
+        nowNanos += choresNanos;
         plan(site);
     }
 
