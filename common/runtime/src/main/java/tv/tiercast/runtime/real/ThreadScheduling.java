@@ -14,7 +14,7 @@ final class ThreadScheduling implements RealTimeGovernor.Subject {
     private static final int PRIO_PROCESS = 0;
 
     /** Three times an ordinary thread's share. */
-    private static final int PREFERRED_NICE = Integer.getInteger("nice", -5);
+    private static final int PREFERRED_NICE = -5;
 
     private static final class Libc {
         static {
@@ -49,7 +49,7 @@ final class ThreadScheduling implements RealTimeGovernor.Subject {
     static void preferQuickCompiler() {
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
-                if (nameOf(thread).startsWith("C1 Compiler") && !Boolean.getBoolean("noC1")) {
+                if (nameOf(thread).startsWith("C1 Compiler")) {
                     prefer(Integer.parseInt(thread.getFileName().toString()));
                 }
             }

@@ -37,6 +37,10 @@ public record Sizing(
     private static final long MEASURED_FLEET = 8_000;
     private static final long LARGE_FLEET = 200_000;
     private static final double VIEWERS_PER_LANE = 125_000;
+
+    /** As the manual advises for a site's own machine. */
+    private static final long VIEWERS_OF_A_LONE_LANE = 25_000;
+
     private static final long LINK_BYTES = 200_000;
     private static final long LINK_BYTES_PER_SITE = 150;
 
@@ -48,7 +52,9 @@ public record Sizing(
                     + " to each of " + scenario.controllers() + " controllers");
         }
         int hostCount = hosts > 0 ? hosts : viewers > LARGE_FLEET ? 4 : 2;
-        int leastLanes = CORES >= 16 && viewers > 10_000 && hostCount <= 4 ? 2 : 1;
+        boolean needsTwo =
+                spread ? viewers / hostCount > VIEWERS_OF_A_LONE_LANE : CORES >= 16 && viewers > 10_000 && hostCount <= 4;
+        int leastLanes = needsTwo ? 2 : 1;
         int laneCount =
                 lanes > 0 ? lanes : Math.max(leastLanes, (int) Math.round(viewers / VIEWERS_PER_LANE / hostCount));
         int shardCount = shards > 0 ? shards : 4 * Math.max(3, scenario.controllers());
