@@ -408,7 +408,7 @@ In the burst the mean controller computed for 3.3 cores, was in the kernel for 2
 1. **The evening's p99 is now eight times the limit,** from 19 to 70 times. The four seconds after the cut set it: the first had a median of 0.6 s, while the bare probe took 30 / 342 ms.
 2. **`restarts` is worse than in the run before, and the tunnels were not full.** Medians of 1 to 5 s lasted until about 12 s after a restarted controller listened. One run on noisier hosts cannot say which change did that.
 
-The samples show two causes. One controller led every shard after each fault, and 30,000 questions a second then filled its datagrams' thread, since standbys no longer rested. And leaders passed shards on 32 times for a queue that the fault had brought. [A patch](unlanded/quiet-when-swamped.md) has mends for both, which no full-size run has tried.
+The samples show two causes. One controller led every shard after each fault, and 30,000 questions a second then filled its datagrams' thread, since standbys no longer rested. And leaders passed shards on 32 times for a queue that the fault had brought. [Both have mends](a-records-way.md#a-standby-rests), which came after that run.
 
 ## What stands in the way now
 
@@ -417,3 +417,9 @@ The samples show two causes. One controller led every shard after each fault, an
 3. **A cut of every link** sends 3,000 large records by TCP, which fill the controllers' tunnels for a second. On a site machine, 50 sites' cuts take [48 to 80 ms](less-work-in-a-storm.md) at p99 even on a quiet host.
 4. **A burst's median is five times the limit,** and a calm one's twice. With quick synthetic sites the controllers hold a record for only 9 ms of a burst, so most of that is the site machines' own work.
 5. **A machine that is slow, or loses half its cores to its host,** has 1.7% of the viewers, and so sets the p99 alone. It also raises viewers late while its first audience joins.
+
+## With the log's links mended
+
+11. Does `national-event` now survive the loss of a data centre on six controllers, at an ordinary MTU?
+12. A controller's shards wait for a core for as long as they run. Which priority ends that? Change it every few seconds within one run, so that the hosts' noise falls on all alike.
+13. What do these and the mends of a starved lane change at two million, with default settings? Does real time for the shards help through faults?
