@@ -39,7 +39,7 @@ public record Sizing(
     private static final double VIEWERS_PER_LANE = 125_000;
 
     /** As the manual advises for a site's own machine. */
-    private static final long VIEWERS_OF_A_LONE_LANE = 25_000;
+    private static final long VIEWERS_OF_A_LONE_LANE = 20_000;
 
     private static final long LINK_BYTES = 200_000;
     private static final long LINK_BYTES_PER_SITE = 150;
