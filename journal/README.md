@@ -173,7 +173,7 @@ Read these first. They shaped the product most.
 - [real-time-and-spinning](real-time-and-spinning.md): Why real-time threads hung a node, and what ordinary priority costs.
 - [a-storm-on-all-cores](a-storm-on-all-cores.md): Many sites' cuts are planned side by side, sealed by the senders, and repeated unasked.
 - [less-work-in-a-storm](less-work-in-a-storm.md): Cuts in batches, real time and short turns for a busy lane, a punctual lab, and the second after a storm.
-- [serving-first](serving-first.md): Rehearsals slowed a cold start fourfold, and now rest while the machine is busy.
+- [serving-first](serving-first.md): Rehearsals slowed a cold start fourfold, and now stop while the machine is full. One lane or two.
 - [cuts-first](cuts-first.md): A lane plans nothing while a cut waits for the forwarder.
 - [an-agents-lane-under-load](an-agents-lane-under-load.md): Where an agent's CPU goes at full size, and three goals that were missed.
 - [a-crowd-renews](a-crowd-renews.md): Renewals share a record, and what else shortened a mass wake.

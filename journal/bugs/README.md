@@ -258,6 +258,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [lowered-beside-an-open-group-after-an-outage](lowered-beside-an-open-group-after-an-outage.md): One seed lowered a viewer that could have had a higher group.
 - [lowered-for-an-equal](lowered-for-an-equal.md): A viewer was lowered to raise its equal.
 - [lowered-share-commits-for-ever](lowered-share-commits-for-ever.md): A lowered share committed records for ever.
+- [raised-late-behind-a-first-audience](raised-late-behind-a-first-audience.md): A starved lane gave a site a turn only every few seconds, and its raises then expired.
 - [lowered-for-want-of-a-survey](lowered-for-want-of-a-survey.md): On starved machines, a viewer was lowered past an open group that its link carried.
 - [m3u-entry-dropped-unnamed](m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
 - [machine-restart-forgets-phones](machine-restart-forgets-phones.md): A restart of the site's machine forgot its phones.
