@@ -40,7 +40,7 @@ Old (`645199e8c`) and new ran side by side three times, among eight such machine
 | The longest that the checker saw a viewer wait, s | 11.2, 11.1, 10.1 | 5.0, under 1.5, 6.0 | 4.1, under 1.5, 2.0 |
 | The first audience, s | 51, 49, 47 | 34, 27, 32 | 35, 31, 36 |
 
-In the first of the new runs the kernel dropped many reports, for which the checker asks less. None of the other twelve runs with two lanes and these mends, under other priorities and compilers, had a finding either.
-The mends were not timed apart. One run with only the first three still had 5 findings, on a host so loaded that a lane's sweep of its sites took 5 s.
+In the first of the new runs the kernel dropped many reports, for which the checker asks less. None of the other nine runs with two lanes and these mends, under other priorities and compilers, had a finding either.
+The mends were not timed apart. One run with the first three, and rehearsals that only rested longer, still had 5 findings, on a host so loaded that a lane's sweep of its sites took 5 s.
 
 **Left.** A lane that gets under a quarter of a core while it is cold spends that on Hellos and retries, and can still raise late.

@@ -168,7 +168,8 @@ final class ChainWriter implements Tenure {
                 : refit(parent);
         write(record, parent.version());
         if (installer.agedVoids() >= MAX_AGED_VOIDS && world.nowMs() >= installer.takesDeadlinesAtMs()) {
-            blindThroughSeq = Math.max(plannedSeq, parent.throughSeq() + unplanned().size());
+            blindThroughSeq =
+                    Math.max(plannedSeq, parent.throughSeq() + unplanned().size());
         }
         riders.onVoided(parent.version());
         installer.onVoided(uncut);

@@ -7,10 +7,8 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.chain.SiteReceipt;
-import tv.tiercast.protocol.ledger.Priority;
-import tv.tiercast.protocol.chain.SiteReceipt;
-import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.ledger.Priority;
 
 /** What an owner's tail may and may not do to viewers. */
 class VoidingTest extends ScriptedChain {

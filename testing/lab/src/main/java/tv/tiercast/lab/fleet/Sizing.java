@@ -52,8 +52,9 @@ public record Sizing(
                     + " to each of " + scenario.controllers() + " controllers");
         }
         int hostCount = hosts > 0 ? hosts : viewers > LARGE_FLEET ? 4 : 2;
-        boolean needsTwo =
-                spread ? viewers / hostCount > VIEWERS_OF_A_LONE_LANE : CORES >= 16 && viewers > 10_000 && hostCount <= 4;
+        boolean needsTwo = spread
+                ? viewers / hostCount > VIEWERS_OF_A_LONE_LANE
+                : CORES >= 16 && viewers > 10_000 && hostCount <= 4;
         int leastLanes = needsTwo ? 2 : 1;
         int laneCount =
                 lanes > 0 ? lanes : Math.max(leastLanes, (int) Math.round(viewers / VIEWERS_PER_LANE / hostCount));
