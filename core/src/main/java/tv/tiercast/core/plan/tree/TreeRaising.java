@@ -30,6 +30,7 @@ final class TreeRaising {
 
     private final TreePlan plan;
     private final TreeShedding shedding;
+    private final boolean onlyAwaited;
     private final PriorityQueue<Step> steps = new PriorityQueue<>(BEST_FIRST);
 
     /** The links that have had no room for a step. */
@@ -45,6 +46,9 @@ final class TreeRaising {
     private int level;
     private int rank;
     private boolean offered;
+    private int listedTiers;
+    private boolean wantsRides;
+    private boolean ridesWeighed;
     private @Nullable TreeCohort only;
     private LinkRoom room = LinkRoom.ALL;
 
@@ -56,6 +60,16 @@ final class TreeRaising {
     private boolean fits;
 
     TreeRaising(TreePlan plan, TreeShedding shedding) {
+        this(plan, shedding, false);
+    }
+
+    /** For a trial of what viewers wait for. */
+    static TreeRaising ofClaims(TreePlan plan) {
+        return new TreeRaising(plan, TreeShedding.withoutRides(plan), true);
+    }
+
+    private TreeRaising(TreePlan plan, TreeShedding shedding, boolean onlyAwaited) {
+        this.onlyAwaited = onlyAwaited;
         this.plan = plan;
         this.shedding = shedding;
         prices = new double[plan.tree.size()];
@@ -65,11 +79,24 @@ final class TreeRaising {
 
     /** Resumes the parked, and gives back what viewers are entitled to, until nobody can have more of that. */
     void restore() {
+        shedding.takeBackRides();
         int unchanged = 0;
         for (int next = 0; unchanged < Levels.COUNT; next = (next + 1) % Levels.COUNT) {
-            boolean any = next != Levels.ABOVE_LINK && raise(next, plan.channels, false, null, LinkRoom.ALL);
-            unchanged = any ? 0 : unchanged + 1;
+            unchanged = next != Levels.ABOVE_LINK && restore(next) ? 0 : unchanged + 1;
         }
+    }
+
+    /** A tier above a viewer's own may be all that has room. That is an offer in all but name, so it leaves what is claimed. */
+    private boolean restore(int atLevel) {
+        wantsRides = false;
+        boolean any = raise(atLevel, plan.channels, false, null, LinkRoom.ALL);
+        if (wantsRides) {
+            ridesWeighed = true;
+            any |= raise(
+                    atLevel, plan.channels, false, null, LinkRoom.ALL.beside(new TreeClaims(plan).aboveKbps(rank)));
+            ridesWeighed = false;
+        }
+        return any;
     }
 
     /** Offers room to a rank's viewers that have a picture, and returns whether any has gained. */
@@ -130,7 +157,7 @@ final class TreeRaising {
         }
         return cohort.tier == Preference.PARKED
                 ? cohort.lowestOption() | (cohort.options() & cohort.feed.tiers())
-                : preferenceOf(cohort).betterThan(cohort.tier) & cohort.options();
+                : preferenceOf(cohort).betterThan(cohort.tier) & cohort.options() & (onlyAwaited ? cohort.awaited : -1);
     }
 
     private Preference preferenceOf(TreeCohort cohort) {
@@ -139,13 +166,31 @@ final class TreeRaising {
 
     private void list(FedChannel channel) {
         channel.listing++;
+        int tiers = 0;
         List<TreeCohort> cohorts = channel.uplink.behind;
         for (int i = 0; i < cohorts.size(); i++) {
-            if (wanted(cohorts.get(i)) != 0) {
-                list(channel.uplink);
-                return;
-            }
+            tiers |= wanted(cohorts.get(i));
         }
+        listedTiers = withUplinkRoom(channel.uplink, tiers);
+        if (listedTiers != 0) {
+            list(channel.uplink);
+        }
+    }
+
+    /** Leaves out the tiers for which the uplink lacks room even if the rank left all its others. After a deep cut, that is most. */
+    private int withUplinkRoom(LinkFeed uplink, int tiers) {
+        long others = uplink.tiersByRank() & ~LinkFeed.bitsOf(rank);
+        long mostKbps = uplink.floorKbps(uplink.tiersByRank(), level)
+                + Math.max(0, limitsKbps[LinkTree.UPLINK] - plan.floorKbps(LinkTree.UPLINK, level));
+        int fitting = 0;
+        for (int rest = tiers; rest != 0; rest &= rest - 1) {
+            int tier = Integer.numberOfTrailingZeros(rest);
+            fitting |= uplink.floorKbps(others | LinkFeed.bit(rank, tier), level) <= mostKbps ? 1 << tier : 0;
+        }
+        if (fitting != tiers) {
+            shortLinks.set(LinkTree.UPLINK);
+        }
+        return fitting;
     }
 
     /** Queues the steps from a feed down, and returns the tiers that are wanted there. */
@@ -171,7 +216,7 @@ final class TreeRaising {
     }
 
     private void queue(LinkFeed feed, boolean whole, int tiers) {
-        for (int rest = tiers; rest != 0; rest &= rest - 1) {
+        for (int rest = tiers & listedTiers; rest != 0; rest &= rest - 1) {
             int tier = Integer.numberOfTrailingZeros(rest);
             if (weigh(feed, whole, tier)) {
                 steps.add(new Step(feed, whole, tier, gain / Math.max(cost, Float.MIN_NORMAL), feed.channel.listing));
@@ -258,25 +303,32 @@ final class TreeRaising {
 
     private boolean take(Step step) {
         int mark = plan.mark();
-        long[] mostKbps = room.mostLoadsKbps(plan);
         List<TreeCohort> gainers = new ArrayList<>();
         for (TreeCohort cohort : step.whole ? step.feed.behind : step.feed.own) {
             if ((wanted(cohort) >> step.tier & 1) != 0) {
                 gainers.add(cohort);
             }
         }
+        if (!offered
+                && !ridesWeighed
+                && level > Levels.LAST_PARKING
+                && gainers.stream().anyMatch(cohort -> plan.ridesPastWaiting(cohort, step.tier))) {
+            wantsRides = true;
+            return false;
+        }
+        LinkRoom.Bounds bounds = room.boundsOfStep(plan, rank);
         gainers.forEach(cohort -> plan.move(cohort, step.tier, false));
         int raised = plan.mark();
         boolean lowersEquals = level > Levels.LAST_PARKING && sharesOutGroups(step.feed, step.whole);
         int lacking = shedding.regroup(step.feed.channel, lowersEquals ? level - 1 : level, true)
                 ? shedding.fitLinks(level)
                 : TreeShedding.TOO_MANY_GROUPS;
-        if (lacking != TreeShedding.FITS && !step.whole) {
+        // A rider may have been put on a link that is held or claimed, where the step itself needs no room.
+        boolean anotherWay = lacking != TreeShedding.FITS || plan.anyRodeSince(raised, level);
+        lacking = lacking == TreeShedding.FITS ? bounds.exceededOn() : lacking;
+        if (lacking != TreeShedding.FITS && anotherWay && !step.whole) {
             plan.undo(raised);
-            lacking = GiveWay.to(gainers.get(0), level, plan) ? TreeShedding.FITS : lacking;
-        }
-        for (int link = 0; link < mostKbps.length && lacking == TreeShedding.FITS; link++) {
-            lacking = plan.loadKbps(link) > mostKbps[link] ? link : lacking;
+            lacking = GiveWay.to(gainers.get(0), level, plan) ? bounds.exceededOn() : lacking;
         }
         if (lacking == TreeShedding.FITS && plan.isBetterThanAt(mark)) {
             return true;

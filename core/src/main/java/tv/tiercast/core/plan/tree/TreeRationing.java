@@ -170,7 +170,7 @@ public final class TreeRationing {
 
     /** One rank's moves can make another's step cheaper, so it goes round until nobody gains. */
     private void offerAll(List<FedChannel> channels) {
-        TreeClaims claims = new TreeClaims(plan, shedding);
+        TreeClaims claims = new TreeClaims(plan);
         for (int rank = 0, unchanged = 0; unchanged < Priorities.COUNT; rank = (rank + 1) % Priorities.COUNT) {
             int offeredRank = rank;
             LinkRoom room = LinkRoom.under(plan, link -> holds.raisingCapKbps(plan.tree, link, offeredRank));
@@ -185,10 +185,12 @@ public final class TreeRationing {
     private void consolidateShortLinks() {
         int mark = plan.mark();
         BitSet links = raising.shortLinks();
+        LinkRoom room = LinkRoom.under(plan, link -> holds.raisingCapKbps(plan.tree, link, 0));
         for (int link = links.length() - 1; link >= 0; link = links.previousSetBit(link - 1)) {
             int beforeLink = plan.mark();
+            LinkRoom.Bounds bounds = room.boundsOfStep(plan, 0);
             shedding.consolidate(link);
-            if (shedding.fitLinks(Levels.LAST) != TreeShedding.FITS) {
+            if (shedding.fitLinks(Levels.LAST) != TreeShedding.FITS || bounds.exceededOn() != TreeShedding.FITS) {
                 plan.undo(beforeLink);
             }
         }
