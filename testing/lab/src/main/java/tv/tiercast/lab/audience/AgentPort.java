@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import tv.tiercast.lab.audience.wire.Drops;
 import tv.tiercast.checker.history.Tally;
 import tv.tiercast.client.KnownAgents;
 import tv.tiercast.client.Viewer;
@@ -70,6 +71,10 @@ final class AgentPort {
         unread.onDrops(byPort, fromUs, untilUs);
         sockets.forEach(
                 socket -> droppedHere += byPort.getOrDefault(socket.address().port(), 0L));
+    }
+
+    void onDropsElsewhere(Drops drops) {
+        unread.onDropsElsewhere(drops);
     }
 
     void finish(Tally.Builder tally) {

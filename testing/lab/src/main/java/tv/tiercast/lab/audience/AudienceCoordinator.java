@@ -133,6 +133,10 @@ public final class AudienceCoordinator {
                         .toByteArray());
             case PROGRESS -> share.progress = message.getProgress();
             case CHUNK -> files.append(message.getChunk());
+            case DROPS -> {
+                byte[] frame = ToShare.newBuilder().setDrops(message.getDrops()).build().toByteArray();
+                shares.keySet().stream().filter(other -> !other.equals(link)).forEach(other -> other.send(frame));
+            }
             case READY -> {
                 share.ready = true;
                 needKbpsBySite.putAll(message.getReady().getNeedKbpsMap());

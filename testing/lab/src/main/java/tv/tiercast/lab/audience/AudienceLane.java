@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import tv.tiercast.lab.audience.wire.Drops;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.SiteEventOrBuilder;
 import tv.tiercast.checker.history.Tally;
@@ -141,6 +142,10 @@ final class AudienceLane {
     /** See {@link UnreadLog#onDrops}. */
     void onDrops(Map<Integer, Long> byPort, long fromUs, long untilUs) {
         ports.forEach(port -> port.onDrops(byPort, fromUs, untilUs));
+    }
+
+    void onDropsElsewhere(Drops drops) {
+        ports.forEach(port -> port.onDropsElsewhere(drops));
     }
 
     /** Closes the history. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.lab.audience.wire.Drops;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.history.SiteEventOrBuilder;
 import tv.tiercast.lab.audience.wire.Chunk;
@@ -48,6 +49,9 @@ public final class ShareNode {
     private int closedLanes;
     private boolean keepPlaying;
     private boolean released;
+
+    /** By the lab's clock, just before the last look for drops. Only that thread uses it. */
+    private long lookedUs;
 
     /** For a simulated network. */
     public ShareNode(Platform platform, ShareSettings settings, @Nullable HistoryStore store) {
@@ -90,7 +94,17 @@ public final class ShareNode {
     private void lookForDrops(SocketDrops drops, long[] reachedUs) {
         long[] fromUs = reachedUs.clone();
         Arrays.setAll(reachedUs, i -> lanes.get(i).pacer.reachedUs());
+        long lookedBeforeUs = lookedUs;
+        lookedUs = clock.nowUs(loop);
         Map<Integer, Long> byPort = drops.readNew();
+        if (!byPort.isEmpty() && fromUs.length > 0 && fromUs[0] != 0) {
+            Drops.Builder seen = Drops.newBuilder()
+                    .addAllHosts(drops.hosts())
+                    .putAllByPort(byPort)
+                    .setFromUs(lookedBeforeUs)
+                    .setUntilUs(clock.nowUs(loop));
+            loop.execute(() -> send(FromShare.newBuilder().setDrops(seen)));
+        }
         for (int i = 0; i < lanes.size() && !byPort.isEmpty(); i++) {
             AudienceLane lane = lanes.get(i);
             long sinceUs = fromUs[i];
@@ -131,6 +145,11 @@ public final class ShareNode {
         switch (message.getBodyCase()) {
             case PONG -> onPong(message.getPong());
             case START_US -> onEachLane(lane -> lane.start(message.getStartUs()));
+            case DROPS -> {
+                if (pongs >= FIRST_PINGS) {
+                    onEachLane(lane -> lane.onDropsElsewhere(message.getDrops()));
+                }
+            }
             case END -> {
                 keepPlaying = message.getEnd().getKeepPlaying();
                 onEachLane(lane -> {

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.audience;
 
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -42,6 +43,19 @@ public final class SocketDrops {
                     && !address.isUnresolved()
                     && (address.getAddress().isLoopbackAddress()
                             || NetworkInterface.getByInetAddress(address.getAddress()) != null);
+        } catch (SocketException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The addresses by which other machines may know this one. */
+    List<String> hosts() {
+        try {
+            return NetworkInterface.networkInterfaces()
+                    .flatMap(NetworkInterface::inetAddresses)
+                    .filter(address -> !address.isLoopbackAddress())
+                    .map(address -> InetAddresses.toAddrString(address).split("%", -1)[0])
+                    .toList();
         } catch (SocketException e) {
             throw new UncheckedIOException(e);
         }

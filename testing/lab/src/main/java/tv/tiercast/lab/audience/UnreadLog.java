@@ -1,11 +1,14 @@
 package tv.tiercast.lab.audience;
 
+import com.google.common.net.InetAddresses;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.lab.audience.wire.Drops;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Tally;
 import tv.tiercast.checker.history.UnreadReports;
@@ -22,6 +25,7 @@ final class UnreadLog {
     private static final long FLUSH_US = 10_000;
 
     private static final class Socket {
+        boolean isHere;
         boolean counted;
         long reports;
         long lastDueUs;
@@ -51,7 +55,8 @@ final class UnreadLog {
             lastTo = to;
             last = sockets.computeIfAbsent(to, address -> {
                 Socket socket = new Socket();
-                socket.counted = drops.covers(address);
+                socket.isHere = drops.covers(address);
+                socket.counted = socket.isHere;
                 return socket;
             });
         }
@@ -68,9 +73,25 @@ final class UnreadLog {
 
     /** These drops were counted while the lane sent what fell due between these times. */
     void onDrops(Map<Integer, Long> byPort, long fromUs, long untilUs) {
+        note((address, socket) -> socket.isHere, byPort, fromUs, untilUs);
+    }
+
+    /** The same for an agent on another machine, such as a standby that has taken over. */
+    void onDropsElsewhere(Drops seen) {
+        note(
+                (address, socket) -> !socket.isHere && !address.isUnresolved()
+                        && seen.getHostsList().contains(InetAddresses.toAddrString(address.getAddress())),
+                seen.getByPortMap(),
+                seen.getFromUs(),
+                seen.getUntilUs());
+    }
+
+    private void note(
+            BiPredicate<InetSocketAddress, Socket> onThatMachine, Map<Integer, Long> byPort, long fromUs, long untilUs) {
         long gained = 0;
         for (Map.Entry<InetSocketAddress, Socket> socket : sockets.entrySet()) {
-            if (socket.getValue().counted && socket.getValue().lastDueUs >= fromUs - FLUSH_US) {
+            if (onThatMachine.test(socket.getKey(), socket.getValue()) && socket.getValue().lastDueUs >= fromUs - FLUSH_US) {
+                socket.getValue().counted = true;
                 gained += byPort.getOrDefault(socket.getKey().getPort(), 0L);
             }
         }

@@ -5,6 +5,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import tv.tiercast.lab.audience.wire.Ready;
+import tv.tiercast.lab.audience.wire.FromShare;
+import tv.tiercast.lab.audience.wire.Enter;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.history.HistoryWriter;
@@ -18,6 +21,8 @@ import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteSet;
@@ -41,16 +46,25 @@ final class ToyRun implements AudienceCoordinator.Listener {
     private final HistoryStore store = HistoryStore.inMemory();
     private final Loop loop;
     private final AudienceCoordinator coordinator;
+    private Link neighbour;
     private boolean ready;
     private boolean finished;
     private long startUs;
 
     /** Returns as measuring begins. */
     ToyRun(String yaml) {
+        this(yaml, false);
+    }
+
+    /** @param withNeighbour a second share, which has no viewers and says only what {@link #neighbourSays} */
+    ToyRun(String yaml, boolean withNeighbour) {
         scenario = Scenario.parse(yaml);
         Platform runner = runnerMachine.boot();
         loop = runner.newLoop("runner");
-        coordinator = new AudienceCoordinator(runner, loop, RUNNER, scenario, 1, store, this);
+        coordinator = new AudienceCoordinator(runner, loop, RUNNER, scenario, withNeighbour ? 2 : 1, store, this);
+        if (withNeighbour) {
+            startNeighbour();
+        }
         SiteRoute route = new SiteRoute(SiteSet.ALL, ToySite.AGENT, ToySite.FORWARDER);
         share = shareMachine.start(platform ->
                 new ShareNode(platform, new ShareSettings("a", scenario, List.of(route), MASTER, RUNNER, 2), null));
@@ -61,6 +75,37 @@ final class ToyRun implements AudienceCoordinator.Listener {
         });
         world.runFor(Duration.ofSeconds(2));
         site.reports.clear();
+    }
+
+    private void startNeighbour() {
+        Platform platform = machine("neighbour", Identity.Role.MONITOR).boot();
+        platform.network().dial(RUNNER, platform.newLoop("share"), new LinkHandler() {
+            @Override
+            public void onOpen(Link link) {
+                neighbour = link;
+                neighbourSays(FromShare.newBuilder()
+                        .setEnter(Enter.newBuilder()
+                                .setVersion(AudienceCoordinator.VERSION)
+                                .setScenario(scenario.fingerprint())
+                                .setName("b")));
+                neighbourSays(FromShare.newBuilder().setReady(Ready.getDefaultInstance()));
+                neighbourSays(FromShare.newBuilder().setFinished(true));
+            }
+
+            @Override
+            public void onFrame(Link link, byte[] frame) {}
+
+            @Override
+            public void onClose(Link link) {}
+        });
+    }
+
+    void neighbourSays(FromShare.Builder message) {
+        neighbour.send(message.build().toByteArray());
+    }
+
+    long nowUs() {
+        return LabClock.localUs(loop);
     }
 
     void pass(double seconds) {
