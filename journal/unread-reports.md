@@ -30,3 +30,14 @@ those of a viewer's reports that fell due inside one. It takes two of three to m
 
 The two are not explained. One is a raise 0.7 s late, the other a lowering for `max_groups`. A report that waits in a full socket until it is
 too old is not dropped, and is still held against the product. Where agents are on other machines than their viewers, nothing is excused.
+
+## An agent on another machine
+
+That last gap made 13 findings of `priority` in a run of `short-evening` at 2 million viewers. All were at one machine's sites, 5 to 8 s after the cut of every link. Viewers with ample links were lowered past an open group, by records that had no ceiling for them.
+
+Their own agent had taken over 15 s to start, so the standby on the next machine had owned those 50 sites from the beginning, with one lane, beside that machine's own 50. **That machine's kernel dropped 267,548 datagrams in those seven seconds,** against 33,000 reports a second for each agent.
+The viewers' machine dropped none, and the lab read only that one. Any takeover blinded it in the same way.
+
+Each share of the audience now sends its kernel's counts to the others, through the runner, with its machine's addresses. The checker is unchanged, and such drops also count towards the 2% that fail a run. The history has no port for those drops, so that they were this agent's rests on their times.
+
+We did not make the product wait for such viewers. A lane can tell that it is behind, but not whose reports are lost, and a wait of 3 s holds all of a site's requests, at a lane that is already overloaded.

@@ -134,7 +134,10 @@ public final class AudienceCoordinator {
             case PROGRESS -> share.progress = message.getProgress();
             case CHUNK -> files.append(message.getChunk());
             case DROPS -> {
-                byte[] frame = ToShare.newBuilder().setDrops(message.getDrops()).build().toByteArray();
+                byte[] frame = ToShare.newBuilder()
+                        .setDrops(message.getDrops())
+                        .build()
+                        .toByteArray();
                 shares.keySet().stream().filter(other -> !other.equals(link)).forEach(other -> other.send(frame));
             }
             case READY -> {

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.lab.audience.wire.Drops;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Tally;
 import tv.tiercast.checker.history.UnreadReports;
+import tv.tiercast.lab.audience.wire.Drops;
 
 /**
  * Writes down when one route's reports may have gone unread: the kernel counted drops at a socket that they went to, or
@@ -79,7 +79,8 @@ final class UnreadLog {
     /** The same for an agent on another machine, such as a standby that has taken over. */
     void onDropsElsewhere(Drops seen) {
         note(
-                (address, socket) -> !socket.isHere && !address.isUnresolved()
+                (address, socket) -> !socket.isHere
+                        && !address.isUnresolved()
                         && seen.getHostsList().contains(InetAddresses.toAddrString(address.getAddress())),
                 seen.getByPortMap(),
                 seen.getFromUs(),
@@ -87,10 +88,14 @@ final class UnreadLog {
     }
 
     private void note(
-            BiPredicate<InetSocketAddress, Socket> onThatMachine, Map<Integer, Long> byPort, long fromUs, long untilUs) {
+            BiPredicate<InetSocketAddress, Socket> onThatMachine,
+            Map<Integer, Long> byPort,
+            long fromUs,
+            long untilUs) {
         long gained = 0;
         for (Map.Entry<InetSocketAddress, Socket> socket : sockets.entrySet()) {
-            if (onThatMachine.test(socket.getKey(), socket.getValue()) && socket.getValue().lastDueUs >= fromUs - FLUSH_US) {
+            if (onThatMachine.test(socket.getKey(), socket.getValue())
+                    && socket.getValue().lastDueUs >= fromUs - FLUSH_US) {
                 socket.getValue().counted = true;
                 gained += byPort.getOrDefault(socket.getKey().getPort(), 0L);
             }

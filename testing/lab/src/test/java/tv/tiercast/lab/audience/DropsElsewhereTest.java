@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.lab.audience.wire.FromShare;
-import tv.tiercast.lab.audience.wire.Drops;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.UnreadReports;
+import tv.tiercast.lab.audience.wire.Drops;
+import tv.tiercast.lab.audience.wire.FromShare;
 
 /** A site's agent may be on another machine than its viewers, and only that machine's kernel counts what it drops. */
 class DropsElsewhereTest {
@@ -31,11 +31,12 @@ class DropsElsewhereTest {
 
         List<UnreadReports> unread = new ArrayList<>();
         History history = run.history();
-        history.parts().forEach(part -> history.readPart(part, event -> {
-            if (event.hasUnread()) {
-                unread.add(event.getUnread());
-            }
-        }));
+        history.parts()
+                .forEach(part -> history.readPart(part, event -> {
+                    if (event.hasUnread()) {
+                        unread.add(event.getUnread());
+                    }
+                }));
         assertThat(unread)
                 .extracting(UnreadReports::getDropped, UnreadReports::getFromUs, UnreadReports::getUntilUs)
                 .containsExactly(tuple(8L, fromUs - 10_000, untilUs));
