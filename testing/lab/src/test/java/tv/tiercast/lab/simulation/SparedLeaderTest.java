@@ -69,10 +69,14 @@ class SparedLeaderTest {
     /** An agent that starts in such a queue takes it for the length of its path. */
     @Test
     void copiesEndAfterALossInAQueueThatLinksAndDatagramsShare() {
-        play(FLEET.replace("round_trip_ms: 10", "round_trip_ms: 800") + "zaps_per_hour: 1800", 20_000, 24_000, (leader, agent) -> {
-            world.network().setSealedFaults(new DatagramFaults(1, 0, 0, Duration.ZERO));
-            world.after(Duration.ofSeconds(3), () -> world.network().setSealedFaults(DatagramFaults.NONE));
-        });
+        play(
+                FLEET.replace("round_trip_ms: 10", "round_trip_ms: 800") + "zaps_per_hour: 1800",
+                20_000,
+                24_000,
+                (leader, agent) -> {
+                    world.network().setSealedFaults(new DatagramFaults(1, 0, 0, Duration.ZERO));
+                    world.after(Duration.ofSeconds(3), () -> world.network().setSealedFaults(DatagramFaults.NONE));
+                });
 
         assertThat(counts.count("appends")).isPositive();
         assertThat(counts.count("copied appends")).isZero();
