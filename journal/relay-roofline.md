@@ -101,4 +101,6 @@ Each load ran three times on 32 cores, with data in memory. A run has five spell
 
 **So three cores carry 20 Gbit/s, but not always in time, and a takeover is too much there.** The noisy host and the load were not told apart. In the quietest run, four spells of five lost nothing.
 
+One coarse profile of a takeover of 1,026 thin streams showed no single cost. Opening the sessions and streams took 0.3 s, and playing each from its cached key frame about 0.5 s more, in code that a standby has never run. Warming that code was not tried.
+
 No test in CI had more than 400 streams, so none had a second sending thread on real sockets. `crowd.py` compares 1,024 thin streams with the head-end's, byte for byte, under each relay.
