@@ -424,3 +424,4 @@ The samples show two causes. One controller led every shard after each fault, an
 12. A controller's shards wait for a core for as long as they run. Which priority ends that? Change it every few seconds within one run, so that the hosts' noise falls on all alike.
 13. What do these and the mends of a starved lane change at two million, with default settings? Does real time for the shards help through faults?
 14. What gives way first, on the way to 15,000 sites and 500,000 changes a second, on three, six and nine controllers? Synthetic sites are enough for that.
+15. With all these mends, do the three scenarios keep every promise, run after run? Site machines had a third of a core idle while their first audience joined, so they get six cores.
