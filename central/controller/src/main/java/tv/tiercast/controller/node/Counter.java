@@ -14,7 +14,7 @@ public enum Counter {
     SITES_OPENED,
     /** A site's steps that no ledger would take. Any is a bug of that site's agent. */
     STEPS_REJECTED,
-    /** Those that were dropped, since their site was past its limits. */
+    /** Those that were dropped, since their site was past its limits, or they were large and the way to the leader was full. */
     MESSAGES_THROTTLED,
     MESSAGES_SHED,
     /** Those that were forged, repeated, or under keys that have ended. */

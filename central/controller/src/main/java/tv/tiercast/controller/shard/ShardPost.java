@@ -16,6 +16,7 @@ import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.controller.wire.ShardQueryAnswer;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Replica;
+import tv.tiercast.runtime.SealedChannel;
 import tv.tiercast.runtime.SiteLogLines;
 
 /** Gives a shard's sites the time of the present turn, and sends what they say when it ends. */
@@ -23,7 +24,10 @@ final class ShardPost implements SiteHost {
     /** A replica that has lost its leader still counts on a quorum for so long, since an election takes less. */
     private static final long ELECTION_MS = 750;
 
-    /** Appends that are passed on share a link with the log, which alone can answer them. Past this, their sites must repeat them. */
+    /**
+     * Appends that are passed on share a link with the log, which alone can answer them. Past this, those that have outgrown a
+     * datagram must be repeated. Small ones pass, so that one site's flood drops no neighbour's requests.
+     */
     static final long MOST_BYTES_AHEAD_OF_LOG = 256 << 10;
 
     private final Replica replica;
@@ -114,8 +118,9 @@ final class ShardPost implements SiteHost {
         if (leader == Replica.NOBODY || leader == node.id()) {
             return;
         }
-        if (message.getPassedOn().hasAppend() && replica.bytesWaitingForLeader() > MOST_BYTES_AHEAD_OF_LOG) {
-            node.counters().count(Counter.MESSAGES_SHED);
+        if (message.getPassedOn().getAppend().getSerializedSize() > SealedChannel.MAX_FRAME_BYTES
+                && replica.bytesWaitingForLeader() > MOST_BYTES_AHEAD_OF_LOG) {
+            node.counters().count(Counter.MESSAGES_THROTTLED);
         } else {
             node.counters().count(Counter.MESSAGES_PASSED_ON);
             tell(leader, message);

@@ -30,7 +30,7 @@ public interface SiteHost {
     /** Sends a message to another replica of this shard. */
     void tell(int controller, PeerMessage.Builder message);
 
-    /** Does nothing if this replica leads, or knows of no leader. An append is dropped if the way is full. */
+    /** Does nothing if this replica leads, or knows of no leader. A large append is dropped if the way is full. */
     void tellLeader(PeerMessage.Builder message);
 
     /** Runs the task in a turn of its own. */
