@@ -182,7 +182,7 @@ Read these first. They shaped the product most.
 - [riders-share-a-record](riders-share-a-record.md): Requests that open groups can serve share a record, and why a test of overload passes by chance.
 - [riders-without-a-survey](riders-without-a-survey.md): What a record of riders no longer looks at, and where a lane's goals stand.
 - [beside-the-lane](beside-the-lane.md): Other threads read a busy lane's reports and send its answers. It halved a wake, and is only a patch.
-- [ten-evenings](ten-evenings.md): Uneven sites, homes, rushes and a lost agent, of which four in ten met the goal.
+- [ten-evenings](ten-evenings.md): Uneven sites, homes, rushes and a lost agent, of which four in ten met the goal, and eight with two lanes. What stands in the way of a lane's goals.
 - [a-large-sites-takeover](a-large-sites-takeover.md): Why admissions stalled after a takeover at 50,000 viewers, and what a lane's time goes on.
 - [past-a-lanes-limit](past-a-lanes-limit.md): Who gets an overloaded lane's time, and where it still collapses.
 - [where-a-takeovers-time-goes](where-a-takeovers-time-goes.md): What each change to a takeover gains by itself.

@@ -70,3 +70,52 @@ events:
 
 In each row only the third seed had a calm host. The goal of 30 ms is still missed.
 A burst at one site of 50,000 took 335, 954 and 252 ms at p99 with only the wait taken out, and 379, 89 and 90 on `2cc90a39`. Its wake took 4,072, 4,259 and 1,970 ms there, and dropped 106,723, 104,409 and 29,417 datagrams. Only the last of those had the machine to itself.
+
+## Where the reports were dropped
+
+Seeds 9301 to 9306 ran again with one lane and with two, side by side on 12 cores each, after [the mends of the start](serving-first.md#a-second-look). A script read each socket's drops every 0.4 s.
+
+| Seeds 9301 to 9306 | One lane | Two |
+|---|---|---|
+| Joins' p99, ms | 905, 667, 228, 664, 230, 192 | 267, 141, 103, 278, 95, 59 |
+| Datagrams dropped in the seconds after the cut | 29,665, 2,737, 3,724, 11,575, 17,749, 0 | None |
+| The same from the killed agent's return on | 44,444, 8,373, 1,323, 0, 0, 7,970 | None |
+
+**Nothing was dropped at the start, and what followed a cut was all dropped by the socket for requests, and not the one for reports.** We told them apart by their age. After a cut, a lane of 25,000 to 38,000 viewers is behind for one to two seconds, which we suppose the viewers' retries then fill.
+So [the reader beside the lane](beside-the-lane.md), which empties only the reports' socket, would not have mended those, and stays out. A second lane does, and [the manual now advises it](serving-first.md#one-lane-or-two). The sockets had 4 MiB, a quarter of what the manual asks for.
+
+## Ten more, with two lanes
+
+**Eight of ten met the goal.** One was too slow, on a host that withheld 180 core-seconds, and one broke `priority`. Each ran once on `d65f6e0a6`, as above but with `--lanes 2`. Nobody was refused for overload, and no site changed its agent unprovoked.
+
+| Seed | Viewers | Joins: p50, p99, ms | p99 without the fault; at the lost agent's sites | Datagrams dropped | Verdict |
+|---|---|---|---|---|---|
+| 9401 | 68,574 | 24, 339 | 274; 1,777 | 2,040 | passed, too slow |
+| 9402 | 48,117 | 25, 249 | 184; 1,562 | 0 | **passed** |
+| 9403 | 73,399 | 28, 190 | 165; 728 | 0 | **passed** |
+| 9404 | 51,860 | 23, 155 | 108; 1,210 | 0 | **passed** |
+| 9405 | 72,931 | 17, 112 | 61; 1,255 | 1,133 | **passed** |
+| 9406 | 49,027 | 16, 48 | 39; 1,158 | 1,851 | `priority`, once |
+| 9407 | 70,430 | 18, 85 | 52; 1,064 | 0 | **passed** |
+| 9408 | 43,001 | 17, 79 | 54; 1,089 | 0 | **passed** |
+| 9409 | 71,413 | 19, 135 | 92; 1,663 | 2,297 | **passed** |
+| 9410 | 48,865 | 18, 117 | 61; 1,460 | 878 | **passed** |
+
+Four of the five runs with drops had them in their last seconds, and 9409 after its cut. The worst second of each evening is the takeover's.
+The finding of 9406 is at site 25, at 39.281 s, about 2 s after the kill. A screen of the lowest priority went from 4500 to 2500 (`SHARED_PORT`), though it could have kept its tier. Its history was not kept, and it is not traced. That build lacked the later mends of shared lines.
+
+`compare` with seed 101 and three sites gave the same figures as 0.7.0 for `dip`, `evening`, `flapping` and `three-screens`. In `half-need` both took 382 Mbit/s, with 63.2% at goal against 0.7.0's 63.4, and 4.26 reversals an hour against 4.89.
+
+## What stands in the way of a lane's goals
+
+| Goal | Last measured | What stands in the way |
+|---|---|---|
+| Homes' joins in 30 ms at p99 | 40 to 120 | [A site with lines is surveyed in one go](dividing-lines-less.md). |
+| 50,000 with a killed owner: 0.2 s to the first answer, 0.5 at p99 | 0.7; 0.8 to 1.0 | [Three processes handle an opening of 2 MB in turn](a-large-sites-takeover.md#what-stands-in-the-way). |
+| 50,000 wake in 2 s | 1.9 to 4.7 | Datagrams are over half of the lane. [Other threads](beside-the-lane.md) halve it, but could delay a cut. |
+| 50,000 hold a cut in 50 ms, and 50 sites fit in 12 | 47 to 73; 37 to 99 | [The kernel's sends, and rules that are applied four times](less-work-in-a-storm.md#what-stands-in-the-way) |
+| 75 sites at 2% loss in 100 ms | 90 to 175 | The same, and a spare copy for each viewer |
+| 5 µs for a viewer's second, and 100 for a request | 17; 340 | [Each request is a record, and wakes the lane three times](riders-without-a-survey.md#what-stands-in-the-way). |
+| A lone site's cores, and the memory at 50,000 | Not measured again | |
+
+A cut's record cannot go in a datagram as it is stored. At 667 viewers cut to half, it has 3.2 kB on average and about 1.7 to 4, against a datagram's room of 1,050 bytes. It already has a rule for each cohort and not for each viewer, so less would need a new stored format.

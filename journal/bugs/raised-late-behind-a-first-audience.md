@@ -43,4 +43,5 @@ Old (`645199e8c`) and new ran side by side three times, among eight such machine
 In the first of the new runs the kernel dropped many reports, for which the checker asks less. None of the other nine runs with two lanes and these mends, under other priorities and compilers, had a finding either.
 The mends were not timed apart. One run with the first three, and rehearsals that only rested longer, still had 5 findings, on a host so loaded that a lane's sweep of its sites took 5 s.
 
-**Left.** A lane that gets under a quarter of a core while it is cold spends that on Hellos and retries, and can still raise late.
+**Left.** The audience now arrives before the optimising compiler has done its work, and on two cores the lanes may then lose reports. In 22 later runs of that machine the kernel dropped datagrams in 10, and in 8 of those over 2% of the reports, up to 44%. The old build dropped none in its three, nor did one lane in six. The last ten of the 22 had no finding, and we did not keep the others' verdicts.
+A lane that gets under a quarter of a core while it is cold spends that on Hellos and retries, and can still raise late.
