@@ -210,7 +210,7 @@ Whether a better tier *fits* needs one plan for all links, which `GivingWay` mak
 That is about 2,650 seeds, where the goal was 5,000. One finding was the checker's own mistake: it summed floors over a way, where each link must be judged by itself. None broke `handoff` or `durable`. These were not mended, and their histories change with the code:
 
 - In 2182, 2327, 5409 and 6177, a lower priority gains room that a higher one waits for. In 2337 a request is refused for claims that the checker finds too large.
-- 5255 breaks `budget`. After a recovery from an old disk, a shard took 14 waiting declarations just before the new generation began. By reading, its revision overtook the site's, and the old owner took it. A cut that had been withdrawn then bound for good.
+- 5255 breaks `budget`. After a recovery from an old disk, a shard took 14 waiting declarations just before the new generation began. By reading, its revision overtook the site's, and the old owner took it. A cut that had been withdrawn then bound for good. That is [mended](bugs/withdrawn-cut-returns-in-a-recovery.md).
 - 6333 breaks `budget` too. A link's reading of 0 stood for 7 s too long, since nothing was stored for 9 s after faults of all three controllers had ended. That is untraced.
 
 Neither of those two seems to need a tree, but neither has been shown without one.

@@ -328,6 +328,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [one-upgraded-controller-stops-the-others](one-upgraded-controller-stops-the-others.md): One upgraded controller stopped the other two.
 - [open-gop-h264-splice](open-gop-h264-splice.md): A move between open-GOP H.264 tiers showed wrong pictures.
 - [open-quote-drops-table-rows](open-quote-drops-table-rows.md): An open quotation mark dropped the rest of a table.
+- [screens-lowered-on-too-few-reports](screens-lowered-on-too-few-reports.md): A busy or new agent lowered screens in homes for want of their reports.
 - [unconfirmed-move-starts-no-hold-down](unconfirmed-move-starts-no-hold-down.md): A move whose confirmation was lost started no hold-down.
 - [opening-carries-out-what-nobody-was-told](opening-carries-out-what-nobody-was-told.md): An opening carried out what nobody had been told.
 - [opening-misses-web-players](opening-misses-web-players.md): An opening took web players that kept calling for silent.
@@ -695,6 +696,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [withdrawal-across-releases-answers-wrongly](withdrawal-across-releases-answers-wrongly.md): A withdrawal of 0.4.0 was confirmed and ignored.
 - [withdrawal-finds-nothing-yet-ends-cut](withdrawal-finds-nothing-yet-ends-cut.md): A withdrawal said that it had found nothing, and then ended a cut.
 - [withdrawn-change-old-address](withdrawn-change-old-address.md): A withdrawn change of channel gave a whole group its old address back.
+- [withdrawn-cut-returns-in-a-recovery](withdrawn-cut-returns-in-a-recovery.md): Calls that waited for a recovery brought a withdrawn cut back for good.
 - [withdrawn-reading-returns](withdrawn-reading-returns.md): A withdrawn reading came back after a forwarder's restart.
 - [wobble-counts-as-recovery](wobble-counts-as-recovery.md): A tick of 10 kbit/s counted as a recovery.
 - [woken-relay-retunes-boxes](woken-relay-retunes-boxes.md): A replaced relay that woke changed boxes' channels.

@@ -31,7 +31,7 @@ We thought of judging all moves again at delivery, by the newest reports. That w
 We also thought of surveying viewers during their requests. They would then be raised on the channel that they are leaving.
 
 **Cost.** Each second plan reads the whole site, and is a review. A wait holds up the site's other requests.
-We first did both at every site, and for every kind of viewer, without timing it. On a quiet machine the p99 of `homes.yaml` then rose from 38 to 53 ms to 46, 370 and 1,979, and that of a burst at a site of 50,000 from about 90 to 199 to 801. By reading, a screen on a shared line could be doubted but never measured again, so it held its site for the whole 3 s. Such screens and paced viewers now get no second look, and so can still be lowered behind a slow log.
+We first did both at every site, and for every kind of viewer, without timing it. On a quiet machine the p99 of `homes.yaml` then rose from 38 to 53 ms to 46, 370 and 1,979, and that of a burst at a site of 50,000 from about 90 to 199 to 801. By reading, a screen on a shared line could be doubted but never measured again, so it held its site for the whole 3 s. Such screens and paced viewers then got no second look, [until it was seen to matter](screens-lowered-on-too-few-reports.md).
 
 **Tests.** Six cases of `OwedRidesTest` were seen to fail with their part of the mend taken out. The simulation's new mix `starved` had refusals in 6 of 30 seeds of an early form, and then none.
 It has never made the checker report such a lowering, in about 200 seeds of the old code. The checker judges a ride only for a viewer that is below its minimum score, and whose request was settled 2 s before.

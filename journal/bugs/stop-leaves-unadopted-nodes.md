@@ -19,4 +19,8 @@
 **A stop also returned too soon.** That test then failed once on a full machine, with a `java <defunct>` left. Linux calls a process a zombie as soon as its first thread has ended, and `down` took that for its end.
 A JVM with a heap of 1 GB was in that state for 129 to 160 ms in ten trials, with its other threads still there. `down` now waits for the last thread. The test lists threads that still run, so it sees that state, but not one that only waits to be collected. `LinuxProcessesTest` has the states.
 
+**Without the unit it still happened.** The tester's script failed twice on a loaded machine. It sends its SIGTERM after 3 s, and `up` heeded that only once it had read its file and, as root, had started a second JVM with fewer rights.
+`StopSignal` now sets the hook on the first line of `main`, and it waits until the command knows its nodes. Only the start of each JVM is left to the unit. Blocking the signal across `exec` would close that too, but a JVM unblocks it unless it runs with `-Xrs`, and not every `env` can block one.
+The test gives `up` a pipe for its file, so that the signal surely comes first.
+
 **Tests.** `SupervisorTest.aStopBeforeTheNodesAreAdoptedStopsThemAllTheSame`, `SupervisedNodesIT`, and `stop_without_a_supervisor` in `tools/hosts/walkthrough.py`. The last runs on a stand-in for systemd.

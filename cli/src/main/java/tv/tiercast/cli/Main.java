@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.ScopeType;
+import tv.tiercast.cli.up.StopSignal;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
@@ -41,8 +42,19 @@ public final class Main {
     }
 
     public static void main(String[] args) {
-        startProgramsWithoutTheJdksHelper();
-        System.exit(commandLine(UnaryOperator.identity(), args).execute(args));
+        if (System.getProperty("os.name").equals("Linux")) {
+            startProgramsWithoutTheJdksHelper();
+            if (args.length > 0 && args[0].equals("up")) {
+                StopSignal.heed();
+            }
+        }
+        int status;
+        try {
+            status = commandLine(UnaryOperator.identity(), args).execute(args);
+        } finally {
+            StopSignal.release();
+        }
+        System.exit(status);
     }
 
     /**
@@ -50,12 +62,8 @@ public final class Main {
      * it. VFORK copies no page tables, but Java 25 deprecates it. See journal/bugs/java-update-stops-restarts.md.
      */
     private static void startProgramsWithoutTheJdksHelper() {
-        if (System.getProperty("os.name").equals("Linux")) {
-            System.getProperties()
-                    .putIfAbsent(
-                            "jdk.lang.Process.launchMechanism",
-                            Runtime.version().feature() < 25 ? "VFORK" : "FORK");
-        }
+        System.getProperties()
+                .putIfAbsent("jdk.lang.Process.launchMechanism", Runtime.version().feature() < 25 ? "VFORK" : "FORK");
     }
 
     public static CommandLine commandLine() {

@@ -66,6 +66,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         this.node = new NodeContext(
                 cluster.id(),
                 () -> requireNonNull(fleet),
+                operator::isRecovering,
                 this::send,
                 clock,
                 platform::wallMs,

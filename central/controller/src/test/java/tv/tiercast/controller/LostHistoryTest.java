@@ -3,14 +3,17 @@ package tv.tiercast.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.TestCluster.declaration;
 
+import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.restore.Generations;
@@ -19,6 +22,7 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.SourceQuota;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.AgentFrame;
@@ -271,6 +275,54 @@ class LostHistoryTest {
         assertThat(cluster.<Collection<Declaration>>read(0, 0, SiteView::declared))
                 .extracting(Declaration::getCall)
                 .containsExactly(7L);
+    }
+
+    /** Under a new key, the site's seals count only once the generation has begun. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWithdrawnCutStaysWithdrawnThoughCallsWaitForTheRecovery(boolean newKey) {
+        cluster.declare(0, 0, declaration(1, 1_000).setSource("works"));
+        SimDisk.Copy old = disks().get(0);
+        if (newKey) {
+            addTicketKey();
+        }
+        assertThat(cluster.declare(0, 0, declaration(2, 0).setSource("works").setWithdrawn(true))
+                        .getState())
+                .isEqualTo(State.IN_FORCE);
+        long wholeKbps = agent.ledger.budgetKbps();
+
+        cluster.restartWith(old, null, null);
+        cluster.await(
+                "the loss to show",
+                () -> cluster.node(0).cluster().status().lostCopies().size() == TestCluster.SHARDS + 1);
+        cluster.run(2_000);
+        cluster.node(0).recover();
+        cluster.await(
+                "the elections",
+                () -> cluster.node(0).cluster().status().directory().served());
+        assertThat(cluster.operator(0).settings().getGeneration()).isZero();
+        var calls = IntStream.range(0, 8)
+                .mapToObj(source -> cluster.send(0, 0, declaration(1, 900_000).setSource("noc" + source)))
+                .toList();
+        for (int ms = 0; ms < 3_000; ms++) {
+            cluster.run(1);
+            assertThat(agent.heardKbps()).isIn(wholeKbps, 900_000L);
+        }
+
+        assertThat(calls).allMatch(CompletableFuture::isDone);
+        assertThat(List.of(agent.ledger.budgetKbps(), cluster.ledger(0, 0).budgetKbps()))
+                .containsOnly(900_000L);
+    }
+
+    private void addTicketKey() {
+        Settings present = cluster.operator(0).settings();
+        TicketKey former = present.getTicketKeys(0);
+        TicketKey next = former.toBuilder()
+                .setId(former.getId() + 1)
+                .setSecret(ByteString.copyFromUtf8("x".repeat(former.getSecret().size())))
+                .build();
+        cluster.await(cluster.operator(0).updateSettings(SettingsEdits.withTicketKeys(present, List.of(next, former))));
+        cluster.run(1_000);
     }
 
     /** Whether the controllers have given the site's newest revision to something else. */

@@ -20,12 +20,20 @@ public final class DownCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (Files.notExists(MachineLock.lockIn(folder))) {
+        if (!stopNodesOf(folder)) {
             throw new BadInputException("'tiercast up' has never used the folder " + folder);
+        }
+        return 0;
+    }
+
+    /** Returns false if no node was ever started there. */
+    static boolean stopNodesOf(Path folder) throws IOException {
+        if (Files.notExists(MachineLock.lockIn(folder))) {
+            return false;
         }
         try (MachineLock run = new MachineLock(folder)) {
             run.stop(new Supervisor(run.processes(new HeapShares(0, List.of()), () -> 0)));
         }
-        return 0;
+        return true;
     }
 }

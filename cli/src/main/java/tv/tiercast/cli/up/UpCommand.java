@@ -70,21 +70,19 @@ public final class UpCommand implements Callable<Integer> {
         if (!System.getProperty("os.name").equals("Linux")) {
             throw new BadInputException("up needs Linux");
         }
-        OwnProcess.skipHooksOnHangUp();
+        if (StopSignal.hasCome()) { // a process that has given up its rights would not know of it
+            DownCommand.stopNodesOf(file.folder());
+            return 0;
+        }
         OwnProcess.keepOnly(
                 planned.stream().flatMap(node -> node.kind().needs.stream()).collect(Collectors.toSet()),
                 MachineLock.made(file.folder()),
                 List.of(LinuxProcesses.launcher(), "up", "--", path.toString()));
         try (MachineLock run = new MachineLock(file.folder())) {
             Supervisor supervisor = new Supervisor(run.processes(shareMemory(planned), enrolledSite::get));
-            Thread stop = new Thread(() -> run.stop(supervisor));
-            Runtime.getRuntime().addShutdownHook(stop);
-            try {
-                Supplier<List<Address>> controllers = enrol(file);
-                supervise(supervisor, () -> file.launches(controllers.get()), run.ready());
-            } finally {
-                Runtime.getRuntime().removeShutdownHook(stop); // a fault here must not stop the nodes
-            }
+            StopSignal.stopWith(() -> run.stop(supervisor));
+            Supplier<List<Address>> controllers = enrol(file);
+            supervise(supervisor, () -> file.launches(controllers.get()), run.ready());
         }
         return 0;
     }

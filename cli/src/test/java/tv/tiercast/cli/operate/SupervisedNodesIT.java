@@ -31,13 +31,7 @@ class SupervisedNodesIT {
     void aNodeIsRestartedAfterJavaIsUpdatedAndDownStopsThoseThatOutliveUp() throws Exception {
         try (LocalCluster cluster = new LocalCluster(home)) {
             Distribution tiercast = cluster.tiercast;
-            tiercast.run("keys", "create", "keys", "--controller", "127.0.0.1:7100");
-            tiercast.run("keys", "enrol", "keys", "forwarder", "forwarder", "--sites", 0);
-            tiercast.run("keys", "enrol", "keys", "agent", "agent", "--sites", 0);
-            Files.writeString(
-                    home.resolve("site.yaml"),
-                    "{address: 127.0.0.1, folder: site, keys: keys, controllers: '%s', forwarder: {listen: '%s'}, agent: {listen: '%s'}}"
-                            .formatted("127.0.0.1:1", cluster.forwarder, cluster.agent));
+            writeSiteFile(cluster);
             String copy = "mkdir jdk; cp -a \"$0/bin\" \"$0/conf\" \"$0/lib\" jdk";
             tiercast.startProgram(List.of("sh", "-ec", copy, System.getProperty("java.home")))
                     .ends(0);
@@ -59,6 +53,39 @@ class SupervisedNodesIT {
             tiercast.run("down", "site").says("(?s)Stopping agent.*Stopping forwarder");
             assertThat(nodes).allMatch(node -> commandLine(node).isEmpty());
         }
+    }
+
+    @Test
+    void aStopThatComesBeforeUpHasReadItsFileStopsTheNodes() throws Exception {
+        try (LocalCluster cluster = new LocalCluster(home)) {
+            Distribution tiercast = cluster.tiercast;
+            writeSiteFile(cluster);
+            Distribution.Command first = tiercast.start("up", "site.yaml");
+            started(first, "Started forwarder");
+            started(first, "Started agent");
+            eventually(() -> assertThat(nodes).allMatch(node -> commandLine(node).contains("-Dtiercast.node=")));
+            first.process().destroyForcibly().waitFor();
+
+            // Opening the pipe waits for its reader. The reader then waits until its thread for the stop runs, or it has ended.
+            tiercast.startProgram(List.of("mkfifo", "pipe.yaml")).ends(0);
+            Distribution.Command second = tiercast.start("up", "pipe.yaml");
+            String feed = "exec 3>pipe.yaml; kill $0; while kill -0 $0 && ! grep -qx stop /proc/$0/task/*/comm; do sleep 0.05; done;"
+                    + " cat site.yaml >&3";
+            tiercast.startProgram(List.of("sh", "-c", feed, String.valueOf(second.process().pid())));
+
+            second.ends(143);
+            assertThat(nodes).allMatch(node -> commandLine(node).isEmpty());
+        }
+    }
+
+    private void writeSiteFile(LocalCluster cluster) throws Exception {
+        cluster.tiercast.run("keys", "create", "keys", "--controller", "127.0.0.1:7100");
+        cluster.tiercast.run("keys", "enrol", "keys", "forwarder", "forwarder", "--sites", 0);
+        cluster.tiercast.run("keys", "enrol", "keys", "agent", "agent", "--sites", 0);
+        Files.writeString(
+                home.resolve("site.yaml"),
+                "{address: 127.0.0.1, folder: site, keys: keys, controllers: '%s', forwarder: {listen: '%s'}, agent: {listen: '%s'}}"
+                        .formatted("127.0.0.1:1", cluster.forwarder, cluster.agent));
     }
 
     private ProcessHandle started(Distribution.Command up, String words) throws Exception {

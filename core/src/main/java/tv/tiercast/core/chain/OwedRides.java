@@ -27,8 +27,8 @@ import tv.tiercast.protocol.site.SiteRequest;
 
 /**
  * A viewer whose group must close is owed a higher one that is open anyway, if its link carries that. The planner knows only the
- * last survey, which lacks a viewer that has a request under way, or whose reports are unread or too old for a slow log. So a
- * site that is slow looks again before it lowers a viewer past such a group. See journal/bugs/lowered-for-want-of-a-survey.md.
+ * last survey, which lacks a viewer that has a request under way, or whose reports are unread or too old for a slow log. So the
+ * site looks again before it lowers a viewer past such a group. See journal/bugs/lowered-for-want-of-a-survey.md.
  */
 final class OwedRides {
     /** How long planning waits for reports, or for a quicker log. */
@@ -77,7 +77,7 @@ final class OwedRides {
         SiteRecord.Builder record = measured.get();
         List<Passed> passed = passedIn(record, before);
         Map<Integer, SecondLook> looks = new TreeMap<>();
-        for (int plans = 1; plans < MOST_PLANS && lookAgain(passed, before, looks); plans++) {
+        for (int plans = 1; plans < MOST_PLANS && lookAgain(passed, work, before, looks); plans++) {
             // A record that is dropped takes the states of those that it moved with it.
             looks.forEach((slot, look) -> world.measurements().take(look, before, slot));
             record = measured.get();
@@ -90,7 +90,7 @@ final class OwedRides {
         if (world.surveyAheadMs() > LinkFilter.HARMLESS_AHEAD_MS) {
             return avoid(blind.apply(work), work, before, blind);
         }
-        if (passed.stream().anyMatch(each -> each.gainsBy(lookAt(each, before).mayShowKbps()))) {
+        if (passed.stream().anyMatch(each -> each.gainsBy(lookAt(each, work, before).mayShowKbps()))) {
             // Reports come within a second or two, so each request has a patience of its own.
             doubtedMs = before.throughSeq() == doubtedAtSeq ? doubtedMs : LONG_AGO;
             doubtedAtSeq = before.throughSeq();
@@ -145,10 +145,10 @@ final class OwedRides {
     }
 
     /** Adds the looks that show room for a group that the plan knew of none for, and returns whether any is new. */
-    private boolean lookAgain(List<Passed> passed, Ledger before, Map<Integer, SecondLook> looks) {
+    private boolean lookAgain(List<Passed> passed, Work work, Ledger before, Map<Integer, SecondLook> looks) {
         int known = looks.size();
         for (Passed each : passed) {
-            SecondLook look = lookAt(each, before);
+            SecondLook look = lookAt(each, work, before);
             if (LinkState.isFresh(look.link()) && each.gainsBy(LinkState.ceilingKbps(look.link()))) {
                 looks.put(each.slot, look);
             }
@@ -156,8 +156,8 @@ final class OwedRides {
         return looks.size() > known;
     }
 
-    private SecondLook lookAt(Passed passed, Ledger before) {
-        return world.lookAgain(before.viewer(passed.slot));
+    private SecondLook lookAt(Passed passed, Work work, Ledger before) {
+        return world.lookAgain(before.viewer(passed.slot), !work.isEmpty());
     }
 
     private static boolean passesForRequest(SiteRecord.@Nullable Builder record, Ledger before) {

@@ -92,8 +92,8 @@ public interface SiteWorld {
         return 0;
     }
 
-    /** Of a viewer that a plan would lower. */
-    default SecondLook lookAgain(long viewer) {
+    /** Of a viewer that a plan would lower. The plan is {@code hurried} if requests or a budget wait for it. */
+    default SecondLook lookAgain(long viewer, boolean hurried) {
         return SecondLook.NOTHING;
     }
 

@@ -56,7 +56,7 @@ final class LineDivision {
                     .add(screen);
         }
         for (List<LineScreen> party : parties.values()) {
-            enter(party, canLower && !LineScreen.any(party, screen -> !screen.isMovable()));
+            enter(party, canLower && !LineScreen.any(party, screen -> !screen.isMovable() || screen.awaitsReports));
         }
         steps.sort(MOST_DESERVED);
     }

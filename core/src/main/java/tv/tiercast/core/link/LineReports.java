@@ -42,7 +42,7 @@ final class LineReports {
         List<LineScreen> gauges = measured(true);
         List<LineScreen> paced = measured(false);
         boolean overflows = !any(paced, screen -> !overflows(screen));
-        if (gauges.isEmpty() && (paced.size() < 2 || !overflows)) {
+        if (gauges.isEmpty() && (paced.size() < 2 || !overflows || hasUnheardScreen(screens, nowMs))) {
             return null;
         }
         LineRate rate = gauges.isEmpty() ? readOverflow(paced) : readCapacity(gauges, paced);
@@ -92,7 +92,7 @@ final class LineReports {
 
     /** As for one viewer: tiers are kept while any report has room for them, and raised when all show headroom. */
     private LineRate readCapacity(List<LineScreen> gauges, List<LineScreen> paced) {
-        long keepKbps = awaitsAScreen(screens) ? loadKbps : 0;
+        long keepKbps = awaitsAScreen(screens, nowMs) ? loadKbps : 0;
         boolean canLower = false;
         for (LineScreen screen : gauges) {
             int count = count(screen);
@@ -110,7 +110,13 @@ final class LineReports {
             }
             canLower |= starved;
         }
-        return rateOf(keepKbps, riseKbps(), canLower);
+        long riseKbps = riseKbps();
+        for (LineScreen screen : gauges) {
+            screen.awaitsReports = keepKbps >= loadKbps
+                    && !screen.filter.isEnough(count(screen))
+                    && screen.filter.bestGuessKbps(nowMs) > riseKbps;
+        }
+        return rateOf(keepKbps, riseKbps, canLower);
     }
 
     private LineRate rateOf(long keepKbps, long riseKbps, boolean canLower) {
@@ -118,9 +124,19 @@ final class LineReports {
     }
 
     /** A screen that is between two reports may be the one with the best link, and while the line does not overflow there is no hurry. */
-    static boolean awaitsAScreen(List<LineScreen> screens) {
-        return any(screens, screen -> screen.state == LinkState.NONE && screen.heldKbps > 0)
-                && !any(screens, screen -> screen.isMeasured() && screen.filter.losesPackets());
+    static boolean awaitsAScreen(List<LineScreen> screens, long nowMs) {
+        return any(screens, LineReports::isSilent)
+                && (hasUnheardScreen(screens, nowMs)
+                        || !any(screens, screen -> screen.isMeasured() && screen.filter.losesPackets()));
+    }
+
+    /** After a takeover, the first screens to be heard may be those that lose packets on their own Wi-Fi. */
+    private static boolean hasUnheardScreen(List<LineScreen> screens, long nowMs) {
+        return any(screens, screen -> isSilent(screen) && screen.filter.isYetToBeHeard(nowMs));
+    }
+
+    private static boolean isSilent(LineScreen screen) {
+        return screen.state == LinkState.NONE && screen.heldKbps > 0;
     }
 
     /** Whether its newest report is of a time before a mate was lowered, and so of a greater load. */

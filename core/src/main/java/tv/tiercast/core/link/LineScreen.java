@@ -24,6 +24,9 @@ public final class LineScreen {
     /** It gives way although it has no fresh report. */
     boolean yieldsUnmeasured;
 
+    /** Its reports are too few for a raise to the rate that they show, so it does not yet give way for want of that rate. */
+    boolean awaitsReports;
+
     /** What it holds, or what it will be lowered to for its own link. */
     int baseKbps;
 
@@ -97,7 +100,7 @@ public final class LineScreen {
         return switch (index) {
             case 0 -> viewer;
             case 1 -> (long) heldKbps << Integer.SIZE | state;
-            case 2 -> (long) feed << Integer.SIZE | rank << 1 | (yieldsUnmeasured ? 1 : 0);
+            case 2 -> (long) feed << Integer.SIZE | rank << 2 | (awaitsReports ? 2 : 0) | (yieldsUnmeasured ? 1 : 0);
             case 3 -> device;
             default -> Double.doubleToRawLongBits(minScore);
         };

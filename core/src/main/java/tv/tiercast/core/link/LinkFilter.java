@@ -22,6 +22,9 @@ public final class LinkFilter extends LossWindow {
     /** Reports that are too few to measure a viewer put that off, for this long after it was last measured. */
     private static final int LONE_REPORTS_COUNT_MS = 45_000;
 
+    /** A viewer must find its new agent and say Hello before a report counts there. */
+    private static final int FIRST_REPORT_MS = 3_000;
+
     /** A steady link must carry this many times a tier's rate for a move up to it. */
     public static final double HEADROOM = 1.15;
 
@@ -317,6 +320,11 @@ public final class LinkFilter extends LossWindow {
         return has(0, CAPACITY);
     }
 
+    /** Whether it is inherited from another agent, and has not yet had the time to report to this one. */
+    boolean isYetToBeHeard(long nowMs) {
+        return !hasEverReported() && !isOnGuess(nowMs) && silentMs() < FIRST_REPORT_MS;
+    }
+
     /** Goes on from another agent's count. */
     public void restoreSilence(int countedMs) {
         set(SILENT_MS, Math.max(0, Math.min(LAPSE_MS, countedMs)));
@@ -421,19 +429,23 @@ public final class LinkFilter extends LossWindow {
     }
 
     /**
-     * The state from so many reports, whatever the ladder, with the most headroom that a survey asks. Its viewer must move anyway,
-     * so two are enough, and one that shows twice the rate. A paced viewer has none.
+     * The state from so many reports, with the most headroom that a survey asks. Its viewer must move anyway, so two are enough, and
+     * one that shows twice the rate, or that a paced stream arrives whole.
      */
-    int stateForRide(int count, long nowMs) {
-        return count == 0 || !has(0, CAPACITY)
-                ? LinkState.NONE
-                : LinkState.of(
-                        rideKbps(count, count == 1 ? THIN_HEADROOM : HEADROOM * MAX_SWING, nowMs), ownEventsPpm(count));
+    int stateForRide(int[] ladderKbps, int count, long nowMs) {
+        if (count == 0) {
+            return LinkState.NONE;
+        }
+        return has(0, CAPACITY)
+                ? LinkState.of(
+                        rideKbps(count, count == 1 ? THIN_HEADROOM : HEADROOM * MAX_SWING, nowMs), ownEventsPpm(count))
+                : LinkState.of(pacedRideKbps(ladderKbps, count, nowMs), 0, LinkState.TRIAL);
     }
 
     /** The most that a survey at {@code thenMs} would allow, if the reports to come are like the fresh ones, or else the last. */
-    int mayShowKbps(long nowMs, long thenMs) {
-        return has(0, CAPACITY) ? rideKbps(Math.max(1, count(nowMs)), HEADROOM * MAX_SWING, thenMs) : 0;
+    int mayShowKbps(int[] ladderKbps, long nowMs, long thenMs) {
+        int count = Math.max(1, count(nowMs));
+        return has(0, CAPACITY) ? rideKbps(count, HEADROOM * MAX_SWING, thenMs) : pacedRideKbps(ladderKbps, count, thenMs);
     }
 
     /** Whether the reports that are fresh now would raise it above its tier. */
@@ -447,6 +459,12 @@ public final class LinkFilter extends LossWindow {
 
     private int rideKbps(int count, double headroom, long nowMs) {
         return (int) Math.min(leastKbps(count, 0) / headroom, Math.max(allowedKbps(count, nowMs), get(YIELDED_KBPS)));
+    }
+
+    private int pacedRideKbps(int[] ladderKbps, int count, long nowMs) {
+        return showsLoss(count)
+                ? tierKbps()
+                : Math.min(trialKbps(ladderKbps, true, count, nowMs), Math.max(allowedKbps(count, nowMs), get(YIELDED_KBPS)));
     }
 
     /** What the link probably carries, less headroom; 0 if no fresh report says. */
@@ -523,7 +541,8 @@ public final class LinkFilter extends LossWindow {
         return isTrying(nowMs) || isOnGuess(nowMs);
     }
 
-    private boolean isOnGuess(long nowMs) {
+    /** Whether a request has only just placed it. */
+    public boolean isOnGuess(long nowMs) {
         return is(GUESSED) && nowMs - movedMs() < GUESS_MS;
     }
 

@@ -1,5 +1,7 @@
 package tv.tiercast.core.link;
 
+import java.util.List;
+
 /**
  * Turns the {@link LinkFilter}s of one site into {@link LinkState}s, which leave out the {@link UpstreamLoss}. For each
  * survey, call {@link #begin}, then {@link #survey} for every admitted viewer, then {@link #oldestMeasurementMs}.
@@ -70,14 +72,15 @@ public final class LinkSurvey {
     }
 
     /** At any time, for the viewer of a plan whose reports must be fresh in {@code aheadMs}. */
-    public SecondLook lookAgain(LinkFilter viewer, int channel, int presentKbps, long nowMs, long aheadMs) {
+    public SecondLook lookAgain(LinkFilter viewer, int channel, int[] ladderKbps, int presentKbps, long nowMs, long aheadMs) {
         int fresh = viewer.count(nowMs + aheadMs);
         upstream.review(nowMs);
         viewer.attribute(upstream, channel, presentKbps, fresh);
         return new SecondLook(
-                viewer.stateForRide(fresh, nowMs),
+                viewer.stateForRide(ladderKbps, fresh, nowMs),
                 viewer.oldestMs(fresh, nowMs),
-                viewer.mayShowKbps(nowMs, nowMs + Math.max(0, aheadMs - UNSEEN_MS)));
+                viewer.mayShowKbps(ladderKbps, nowMs, nowMs + Math.max(0, aheadMs - UNSEEN_MS)),
+ List.of());
     }
 
     /** No measurement behind any state since {@link #begin} is older; the time given to it if there is none. */

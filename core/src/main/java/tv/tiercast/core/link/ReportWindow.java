@@ -140,6 +140,10 @@ abstract class ReportWindow extends PackedRow {
         return is(LEFT_ALONE) && !isSlow();
     }
 
+    final boolean hasEverReported() {
+        return cell(NEWEST_MS) != Long.MIN_VALUE;
+    }
+
     final boolean isSlow() {
         return get(SLOW_GAPS) == 3;
     }

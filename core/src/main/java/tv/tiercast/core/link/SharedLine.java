@@ -30,7 +30,7 @@ public final class SharedLine {
         for (LineScreen screen : screens) {
             firstRank = screen.isMeasured() ? Math.min(firstRank, screen.rank) : firstRank;
         }
-        boolean waits = ratedKbps == 0 && LineReports.awaitsAScreen(screens);
+        boolean waits = ratedKbps == 0 && LineReports.awaitsAScreen(screens, nowMs);
         this.movable = new ArrayList<>(screens.size());
         for (LineScreen screen : screens) {
             screen.yieldsUnmeasured = ratedKbps > 0 || (screen.rank > firstRank && !waits);

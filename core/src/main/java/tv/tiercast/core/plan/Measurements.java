@@ -102,6 +102,7 @@ public final class Measurements {
     /** The viewer in this slot has that state, as after a request, until a survey has seen the ledger's next record. */
     public void take(SecondLook look, Ledger ledger, int slot) {
         askers.add(ledger.viewer(slot), look.link(), look.oldestMs(), ledger.version() + 1, ledger.number(slot));
+        lines.holdTo(look.lines(), ledger.version() + 1);
         noteChange(ledger.viewer(slot));
     }
 

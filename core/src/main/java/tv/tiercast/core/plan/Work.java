@@ -58,7 +58,7 @@ public record Work(
         return new Work(requests.stream().map(RequestReports::leftOutOf).toList(), budget, opening, frugal, mostRiders);
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return requests.isEmpty() && budget == null;
     }
 

@@ -272,6 +272,44 @@ class SharedLineTest {
                 1, filter, lineup, lineup.ladder(channel), lineup.device("tv"), rank, kbps, LinkState.of(4500, 0));
     }
 
+    /** As after a takeover. Two reports support raises to only half of what they show, but the next will support this one. */
+    @ParameterizedTest
+    @CsvSource({"12000, 4500", "5000, 1500"})
+    void aScreenDoesNotGiveWayToARaiseForWantOfItsThirdReport(int reportedKbps, int keptKbps) {
+        Lineup lineup = threeLikeChannels();
+        LineScreen mate = reporting(lineup, 1, 0, 400, List.of(7_000, 7_000, 7_000));
+        LineScreen screen = reporting(lineup, 2, 3, 4500, List.of(reportedKbps, reportedKbps));
+
+        SharedLine.divide(List.of(mate, screen), 0, 3000, limit -> {});
+
+        assertThat(screen.dueKbps).isEqualTo(keptKbps);
+        assertThat(LinkState.ceilingKbps(mate.state()) >= 4500).isEqualTo(keptKbps < 4500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "3000, true"})
+    void aScreenThatANewAgentHasYetToHearIsNotLoweredForItsMatesWifi(int silentMs, boolean lowered) {
+        Lineup lineup = threeLikeChannels();
+        LineScreen mate = reporting(lineup, 1, 0, 2500, List.of(5_000, 5_000));
+        mate.filter.report(3000, 3000, 5_000, LinkFilter.ABSENT, 300_000, 0);
+        LineScreen screen = reporting(lineup, 2, 3, 4500, List.of());
+        screen.state = LinkState.NONE;
+        screen.filter.restoreSilence(silentMs);
+
+        SharedLine.divide(List.of(mate, screen), 0, 3000, limit -> {});
+
+        assertThat(LinkState.mostKbps(screen.state(), 4500) < 4500).isEqualTo(lowered);
+    }
+
+    private static LineScreen reporting(Lineup lineup, int channel, int rank, int kbps, List<Integer> reportedKbps) {
+        LinkFilter filter = new LinkFilter();
+        for (int i = 0; i < reportedKbps.size(); i++) {
+            filter.report(1000L * (i + 1), 1000L * (i + 1), reportedKbps.get(i), LinkFilter.ABSENT, 0, 0);
+        }
+        return new LineScreen(
+                channel, filter, lineup, lineup.ladder(channel), lineup.device("tv"), rank, kbps, LinkState.of(4500, 0));
+    }
+
     @Test
     void aScreenOnWeakWifiDoesNotSpeakForTheLine() {
         Tv weak = site.join(1, CRITICAL, (second, tier) -> Reading.of(2_000, 0));

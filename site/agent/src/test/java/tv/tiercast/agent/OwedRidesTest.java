@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.viewer.Answer;
 
 /**
@@ -86,6 +89,25 @@ class OwedRidesTest {
     }
 
     @Test
+    void soItDoesForThoseOfAPacedScreenOnASharedLine() {
+        Player screen = screen(5, "home", -1);
+        Player mate = screen(6, "home", -1);
+        List<Player> members = List.of(critical, weak, rider, newcomer, screen, mate);
+        screen.tune(5);
+        mate.tune(5);
+        rig.run(8_000);
+        members.forEach(player -> player.reportDelayMs = 5_000);
+        rig.run(4_500);
+        members.forEach(player -> player.reportDelayMs = 0);
+        assertThat(rig.ratesHeld.get(screen.id)).containsExactly(JOIN_KBPS);
+
+        newcomer.ask(6);
+
+        assertThat(newcomer.outcome(2_500).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+        assertThat(rig.ratesHeld.get(screen.id)).containsExactly(JOIN_KBPS, RAISED_KBPS);
+    }
+
+    @Test
     void aJoinWaitsForTheNextReportOfARiderWhoseLastIsTooOldForASlowLog() {
         widenTheRidersLink();
         storeIn(1_500);
@@ -155,6 +177,53 @@ class OwedRidesTest {
         storeIn(0);
 
         assertThatItRides(2_000);
+    }
+
+    /** A lane that has been behind leaves a punctual viewer with as few reports. */
+    @ParameterizedTest
+    @CsvSource({"true, ''", "false, ''", "true, home", "false, home"})
+    void aLoneReportIsEnoughForARideThatNoRequestWaitsFor(boolean paced, String port) {
+        assertThat(ratesOfAScreenWithALoneReport(paced, port, paced ? -1 : WIDE_KBPS))
+                .containsExactly(JOIN_KBPS, RAISED_KBPS);
+    }
+
+    @Test
+    void butNoScreenRidesPastWhatItsLineCarries() {
+        assertThat(ratesOfAScreenWithALoneReport(true, "home", 4_000)).doesNotContain(RAISED_KBPS).last().isNotEqualTo(JOIN_KBPS);
+    }
+
+    /** Its group closes as a critical viewer's link narrows. Its mate on that port reports this rate, or is paced too. */
+    private List<Integer> ratesOfAScreenWithALoneReport(boolean paced, String port, int mateKbps) {
+        Player screen = screen(5, port, paced ? -1 : WIDE_KBPS);
+        Player mate = screen(6, port, mateKbps);
+        screen.reporting = false;
+        mate.reporting = false;
+        screen.tune(5);
+        mate.tune(5);
+        mate.reporting = mateKbps < RAISED_KBPS && mateKbps > 0;
+        newcomer.bandwidthKbps = NARROW_KBPS;
+        rig.run(5_000);
+        newcomer.tune(5);
+        rig.run(6_000);
+        assertThat(rig.ratesHeld.get(screen.id)).containsExactly(JOIN_KBPS);
+
+        newcomer.bandwidthKbps = 1_000;
+        int sent = screen.sent.size();
+        screen.reporting = true;
+        rig.await("a report", 1_100, () -> screen.sent.size() > sent);
+        screen.reporting = false;
+        rig.run(4_000);
+
+        assertThat(rig.ratesHeld.get(weak.id).get(1)).isLessThan(JOIN_KBPS);
+        return rig.ratesHeld.get(screen.id);
+    }
+
+    private Player screen(long id, String port, int bandwidthKbps) {
+        Player screen = new Player(
+                rig, SiteKey.derive(rig.master, SITE).issue(id, Priority.BASIC, TicketTerm.getDefaultInstance(), port));
+        screen.bandwidthKbps = bandwidthKbps;
+        screen.receivedKbps = bandwidthKbps < 0 ? JOIN_KBPS : -1;
+        return screen;
     }
 
     private void widenTheRidersLink() {

@@ -258,7 +258,8 @@ final class AgentFeeds {
         return agent.sentRevision != log.declared().revision()
                 && host.isServed()
                 && lost.toTakeBack().isEmpty()
-                && !log.awaitsClaim(fleet);
+                && !log.awaitsClaim(fleet)
+                && !host.node().awaitsGeneration(fleet);
     }
 
     private boolean lacksEntry(Agent agent, ClusterView fleet) {

@@ -45,6 +45,12 @@ final class LostDeclarations {
         return !lacking.isEmpty();
     }
 
+    /** A snapshot has replaced the log, and may lack the same. The agents say no second hello. */
+    void inherit(LostDeclarations former) {
+        found = former.found;
+        foundAtRevision = -1;
+    }
+
     /** Whether it has any that only a retired key has sealed, and no operator trusts that. */
     boolean needsTrust(TableTerms table) {
         return table.getDeclarationsCount() > 0

@@ -61,6 +61,10 @@ final class SiteRevisions {
      * @param wallMs a time of day that has surely come
      */
     void propose(WriteQueue queue, long wallMs) {
+        // Only a generation can date a call after those that the site has and the log has lost.
+        if (host.node().awaitsGeneration(host.node().fleet())) {
+            return;
+        }
         if (!lost.toTakeBack().isEmpty()) {
             queue.addRevision(SiteWrite.newBuilder()
                     .setGeneration(log.awaitedIn(host.node().fleet()))
@@ -137,7 +141,8 @@ final class SiteRevisions {
     }
 
     boolean isUnreported() {
-        return log.isUnreported(host.node().fleet());
+        ClusterView fleet = host.node().fleet();
+        return log.isUnreported(fleet) || host.node().awaitsGeneration(fleet);
     }
 
     DeclarationHistory history() {

@@ -199,9 +199,10 @@ public final class StoredSite implements SiteView {
         }
     }
 
-    /** Takes over the agents of the site that this one replaces. */
+    /** Takes over the agents of the site that this one replaces, and what they have said of their tables. */
     public void inherit(StoredSite former) {
         agents.inherit(former.agents);
+        lost.inherit(former.lost);
     }
 
     /** Sends its agents what they lack. */

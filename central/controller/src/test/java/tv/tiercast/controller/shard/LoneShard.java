@@ -37,6 +37,7 @@ final class LoneShard implements ShardStateMachine.Watcher {
 
     final List<ShardEntry> entries = new ArrayList<>();
     final ShardStateMachine shard;
+    final ClusterView fleet;
     private long index;
 
     LoneShard() {
@@ -49,11 +50,11 @@ final class LoneShard implements ShardStateMachine.Watcher {
         ByteString settings = SettingsEdits.first(network.build(), MasterKeys.generate(1, () -> 1), ByteString.EMPTY)
                 .toByteString();
         Placement here = new Placement(List.of(0), Replica.NOBODY);
-        ClusterView fleet = new ClusterView(
+        fleet = new ClusterView(
                 new Directory(1, List.of(), List.of(), List.of(), here, List.of(here), 1, settings), null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
         NodeContext node = new NodeContext(
-                0, () -> fleet, (to, number, message) -> {}, clock, () -> 0, counters, Chronicler.NONE, Runnable::run);
+                0, () -> fleet, unused -> false, (to, number, message) -> {}, clock, () -> 0, counters, Chronicler.NONE, Runnable::run);
         QueryHandler echo = (view, query) -> query;
         shard = new ShardStateMachine(replica, node, new CommitRounds(), echo, this);
     }

@@ -7,7 +7,7 @@ import java.util.Map;
 import tv.tiercast.protocol.site.LineLimit;
 import tv.tiercast.protocol.site.SiteRequest;
 
-/** The ports at which a request has been planned since the last survey, whose ceilings therefore no longer fit them. */
+/** The ports at which a request has been planned, or a screen looked at again, since the last survey, whose ceilings therefore no longer fit them. */
 final class AskedPorts {
     private record Port(LineLimit limit, long version) {}
 
@@ -24,10 +24,17 @@ final class AskedPorts {
             newest = new LinkedHashMap<>(2);
         }
         for (LineLimit limit : request.getLinesList()) {
-            Name name = new Name(limit.getPort(), limit.getReported());
-            byName.put(name, new Port(limit, version));
-            newest.put(name, limit);
+            add(limit, version);
+            newest.put(nameOf(limit), limit);
         }
+    }
+
+    void add(LineLimit limit, long version) {
+        byName.put(nameOf(limit), new Port(limit, version));
+    }
+
+    private static Name nameOf(LineLimit limit) {
+        return new Name(limit.getPort(), limit.getReported());
     }
 
     void onSurvey(long surveyedVersion) {

@@ -58,6 +58,11 @@ public final class LineLimits {
         caps.onSurvey(surveyedVersion);
     }
 
+    /** Holds moves to these limits too, until a survey has seen that version. */
+    public void holdTo(List<LineLimit> limits, long version) {
+        limits.forEach(limit -> asked.add(limit, version));
+    }
+
     /** Takes each state that a survey changes. */
     public void onState(long viewer, int before, int link) {
         if (LinkState.sharesGroup(link)) {

@@ -126,10 +126,14 @@ final class PlannerInputs {
                 && !isUsable(measurements.oldestMs(), nowMs + LEAST_BETWEEN_SURVEYS_MS);
     }
 
-    /** While reports are read and records stored in good time, a survey lacks only what the viewer has failed to show. */
-    SecondLook lookAgain(long viewer, long nowMs) {
-        return nowMs < doubtedUntilMs || isSlow(nowMs)
-                ? audience.lookAgain(viewer, nowMs, shard.get().surveyAheadMs(false))
+    /**
+     * While reports are read and records stored in good time, a survey seldom lacks what the viewer has shown, so no request waits for
+     * a second plan. But a lane that has been behind dates some viewers' reports too early for seconds more.
+     */
+    SecondLook lookAgain(long viewer, boolean hurried, long nowMs) {
+        boolean slow = nowMs < doubtedUntilMs || isSlow(nowMs);
+        return slow || !hurried
+                ? audience.lookAgain(viewer, slow, nowMs, shard.get().surveyAheadMs(false))
                 : SecondLook.NOTHING;
     }
 

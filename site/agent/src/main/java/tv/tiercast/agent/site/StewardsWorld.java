@@ -146,8 +146,8 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
-    public SecondLook lookAgain(long viewer) {
-        return records.inputs.lookAgain(viewer, nowMs());
+    public SecondLook lookAgain(long viewer, boolean hurried) {
+        return records.inputs.lookAgain(viewer, hurried, nowMs());
     }
 
     @Override

@@ -279,13 +279,14 @@ public final class Audience {
         return reception.lacksReports(nowMs);
     }
 
-    public SecondLook lookAgain(long viewer, long nowMs, long aheadMs) {
+    /** @param slow the site is. At any other, no report is worth a wait, and a newcomer lacks reports for no fault of ours */
+    public SecondLook lookAgain(long viewer, boolean slow, long nowMs, long aheadMs) {
         Session session = sessions.find(viewer);
-        if (session == null) {
+        if (session == null || (!slow && session.filter().isOnGuess(nowMs))) {
             return SecondLook.NOTHING;
         }
         SecondLook look = surveyor.lookAgain(session, nowMs, aheadMs);
-        return reception.hasMissedReports(session) ? look.withoutProspect() : look;
+        return !slow || reception.hasMissedReports(session) ? look.withoutProspect() : look;
     }
 
     /** Returns whether the machine has slept since the last call. If so, what was measured before is forgotten. */

@@ -210,10 +210,15 @@ final class Surveyor {
     }
 
     SecondLook lookAgain(Session session, long nowMs, long aheadMs) {
-        // Only the division of a line says what its screens may have.
-        return session.mayHoldUndated() || lines.limits(session)
-                ? SecondLook.NOTHING
-                : survey.lookAgain(session.filter(), session.channel(), session.kbps(), nowMs, aheadMs);
+        int[] ladder = ladders.of(session.channel());
+        // What the division of a line has denied a screen is its mates' due.
+        if (ladder == null || session.mayHoldUndated() || LinkState.isCrowded(Math.max(LinkState.NONE, session.surveyedLink()))) {
+            return SecondLook.NOTHING;
+        }
+        SecondLook own = survey.lookAgain(session.filter(), session.channel(), ladder, session.kbps(), nowMs, aheadMs);
+        return lines.limits(session)
+                ? own.on(lines.limitsFor(session, nowMs + aheadMs), lines.oldestMeasurementMs(session, nowMs + aheadMs))
+                : own;
     }
 
     /** Made anew for each sending, so that a repeated request does not carry an old measurement. */

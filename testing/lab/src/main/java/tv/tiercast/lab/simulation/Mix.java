@@ -40,6 +40,8 @@ public enum Mix {
     CONGESTION,
     /** Viewers change channel in a shortage, while stores take seconds and agents and viewers stall. The checker is not told. */
     STARVED,
+    /** Sites of homes change their agents, which stall and are slow. */
+    TAKEOVERS,
     /** A plot of another mix, at sites with trees of links that bind and are cut. */
     TREE
 }

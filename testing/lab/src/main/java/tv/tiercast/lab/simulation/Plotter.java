@@ -51,6 +51,7 @@ public final class Plotter {
         return switch (mix) {
             case HOMES -> HomesPlot.draw(seed);
             case STARVED -> StarvedPlot.draw(seed);
+            case TAKEOVERS -> TakeoversPlot.draw(seed);
             case TREE -> TreePlot.draw(seed);
             default -> new Plotter(seed, mix).plot(seed);
         };

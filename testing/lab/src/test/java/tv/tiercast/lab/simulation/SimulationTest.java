@@ -46,6 +46,7 @@ class SimulationTest {
         "LINES, 10",
         "HOMES, 3",
         "STARVED, 4",
+        "TAKEOVERS, 2",
         "TREE, 6"
     })
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
