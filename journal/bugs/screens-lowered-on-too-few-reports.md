@@ -1,6 +1,6 @@
 # Screens in homes were lowered on too few reports
 
-**Found by** [two of ten evenings](../ten-evenings.md), and by four of five runs of `homes.yaml` or its start on five crowded cores, with one finding of `priority` each. The fifth had those cores to itself.
+**Found by** [two of ten evenings](../ten-evenings.md), and by four of five runs of `homes.yaml` or its start on five crowded cores, with one finding of `priority` each. The fifth had a quieter machine.
 Each time a viewer had reported on time, and the agent had fewer of its reports than it had sent. There were three causes.
 
 ## Lowered past an open group

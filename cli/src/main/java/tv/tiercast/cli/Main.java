@@ -63,7 +63,8 @@ public final class Main {
      */
     private static void startProgramsWithoutTheJdksHelper() {
         System.getProperties()
-                .putIfAbsent("jdk.lang.Process.launchMechanism", Runtime.version().feature() < 25 ? "VFORK" : "FORK");
+                .putIfAbsent(
+                        "jdk.lang.Process.launchMechanism", Runtime.version().feature() < 25 ? "VFORK" : "FORK");
     }
 
     public static CommandLine commandLine() {

@@ -63,15 +63,19 @@ class SupervisedNodesIT {
             Distribution.Command first = tiercast.start("up", "site.yaml");
             started(first, "Started forwarder");
             started(first, "Started agent");
-            eventually(() -> assertThat(nodes).allMatch(node -> commandLine(node).contains("-Dtiercast.node=")));
+            eventually(
+                    () -> assertThat(nodes).allMatch(node -> commandLine(node).contains("-Dtiercast.node=")));
             first.process().destroyForcibly().waitFor();
 
-            // Opening the pipe waits for its reader. The reader then waits until its thread for the stop runs, or it has ended.
+            // Opening the pipe waits for its reader. The reader then waits until its thread for the stop runs, or it
+            // has ended.
             tiercast.startProgram(List.of("mkfifo", "pipe.yaml")).ends(0);
             Distribution.Command second = tiercast.start("up", "pipe.yaml");
-            String feed = "exec 3>pipe.yaml; kill $0; while kill -0 $0 && ! grep -qx stop /proc/$0/task/*/comm; do sleep 0.05; done;"
-                    + " cat site.yaml >&3";
-            tiercast.startProgram(List.of("sh", "-c", feed, String.valueOf(second.process().pid())));
+            String feed =
+                    "exec 3>pipe.yaml; kill $0; while kill -0 $0 && ! grep -qx stop /proc/$0/task/*/comm; do sleep 0.05; done;"
+                            + " cat site.yaml >&3";
+            tiercast.startProgram(
+                    List.of("sh", "-c", feed, String.valueOf(second.process().pid())));
 
             second.ends(143);
             assertThat(nodes).allMatch(node -> commandLine(node).isEmpty());

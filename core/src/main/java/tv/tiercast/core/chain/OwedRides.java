@@ -90,7 +90,8 @@ final class OwedRides {
         if (world.surveyAheadMs() > LinkFilter.HARMLESS_AHEAD_MS) {
             return avoid(blind.apply(work), work, before, blind);
         }
-        if (passed.stream().anyMatch(each -> each.gainsBy(lookAt(each, work, before).mayShowKbps()))) {
+        if (passed.stream()
+                .anyMatch(each -> each.gainsBy(lookAt(each, work, before).mayShowKbps()))) {
             // Reports come within a second or two, so each request has a patience of its own.
             doubtedMs = before.throughSeq() == doubtedAtSeq ? doubtedMs : LONG_AGO;
             doubtedAtSeq = before.throughSeq();

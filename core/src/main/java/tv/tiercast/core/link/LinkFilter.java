@@ -445,7 +445,9 @@ public final class LinkFilter extends LossWindow {
     /** The most that a survey at {@code thenMs} would allow, if the reports to come are like the fresh ones, or else the last. */
     int mayShowKbps(int[] ladderKbps, long nowMs, long thenMs) {
         int count = Math.max(1, count(nowMs));
-        return has(0, CAPACITY) ? rideKbps(count, HEADROOM * MAX_SWING, thenMs) : pacedRideKbps(ladderKbps, count, thenMs);
+        return has(0, CAPACITY)
+                ? rideKbps(count, HEADROOM * MAX_SWING, thenMs)
+                : pacedRideKbps(ladderKbps, count, thenMs);
     }
 
     /** Whether the reports that are fresh now would raise it above its tier. */
@@ -464,7 +466,9 @@ public final class LinkFilter extends LossWindow {
     private int pacedRideKbps(int[] ladderKbps, int count, long nowMs) {
         return showsLoss(count)
                 ? tierKbps()
-                : Math.min(trialKbps(ladderKbps, true, count, nowMs), Math.max(allowedKbps(count, nowMs), get(YIELDED_KBPS)));
+                : Math.min(
+                        trialKbps(ladderKbps, true, count, nowMs),
+                        Math.max(allowedKbps(count, nowMs), get(YIELDED_KBPS)));
     }
 
     /** What the link probably carries, less headroom; 0 if no fresh report says. */

@@ -72,7 +72,8 @@ public final class LinkSurvey {
     }
 
     /** At any time, for the viewer of a plan whose reports must be fresh in {@code aheadMs}. */
-    public SecondLook lookAgain(LinkFilter viewer, int channel, int[] ladderKbps, int presentKbps, long nowMs, long aheadMs) {
+    public SecondLook lookAgain(
+            LinkFilter viewer, int channel, int[] ladderKbps, int presentKbps, long nowMs, long aheadMs) {
         int fresh = viewer.count(nowMs + aheadMs);
         upstream.review(nowMs);
         viewer.attribute(upstream, channel, presentKbps, fresh);
@@ -80,7 +81,7 @@ public final class LinkSurvey {
                 viewer.stateForRide(ladderKbps, fresh, nowMs),
                 viewer.oldestMs(fresh, nowMs),
                 viewer.mayShowKbps(ladderKbps, nowMs, nowMs + Math.max(0, aheadMs - UNSEEN_MS)),
- List.of());
+                List.of());
     }
 
     /** No measurement behind any state since {@link #begin} is older; the time given to it if there is none. */

@@ -22,6 +22,7 @@ public record SecondLook(int link, long oldestMs, int mayShowKbps, List<LineLimi
 
     /** The same for a screen on these lines. They may leave it less than its own reports show, so only a first report is worth a wait. */
     public SecondLook on(List<LineLimit> limits, long oldestOfLineMs) {
-        return new SecondLook(link, Math.min(oldestMs, oldestOfLineMs), LinkState.isFresh(link) ? 0 : mayShowKbps, limits);
+        return new SecondLook(
+                link, Math.min(oldestMs, oldestOfLineMs), LinkState.isFresh(link) ? 0 : mayShowKbps, limits);
     }
 }

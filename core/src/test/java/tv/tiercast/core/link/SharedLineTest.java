@@ -307,7 +307,14 @@ class SharedLineTest {
             filter.report(1000L * (i + 1), 1000L * (i + 1), reportedKbps.get(i), LinkFilter.ABSENT, 0, 0);
         }
         return new LineScreen(
-                channel, filter, lineup, lineup.ladder(channel), lineup.device("tv"), rank, kbps, LinkState.of(4500, 0));
+                channel,
+                filter,
+                lineup,
+                lineup.ladder(channel),
+                lineup.device("tv"),
+                rank,
+                kbps,
+                LinkState.of(4500, 0));
     }
 
     @Test

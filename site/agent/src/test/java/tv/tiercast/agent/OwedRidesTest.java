@@ -14,8 +14,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
-import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ledger.TicketTerm;
+import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.viewer.Answer;
 
 /**
@@ -189,7 +189,10 @@ class OwedRidesTest {
 
     @Test
     void butNoScreenRidesPastWhatItsLineCarries() {
-        assertThat(ratesOfAScreenWithALoneReport(true, "home", 4_000)).doesNotContain(RAISED_KBPS).last().isNotEqualTo(JOIN_KBPS);
+        assertThat(ratesOfAScreenWithALoneReport(true, "home", 4_000))
+                .doesNotContain(RAISED_KBPS)
+                .last()
+                .isNotEqualTo(JOIN_KBPS);
     }
 
     /** Its group closes as a critical viewer's link narrows. Its mate on that port reports this rate, or is paced too. */

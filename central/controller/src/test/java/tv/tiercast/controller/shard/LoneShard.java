@@ -54,7 +54,15 @@ final class LoneShard implements ShardStateMachine.Watcher {
                 new Directory(1, List.of(), List.of(), List.of(), here, List.of(here), 1, settings), null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
         NodeContext node = new NodeContext(
-                0, () -> fleet, unused -> false, (to, number, message) -> {}, clock, () -> 0, counters, Chronicler.NONE, Runnable::run);
+                0,
+                () -> fleet,
+                unused -> false,
+                (to, number, message) -> {},
+                clock,
+                () -> 0,
+                counters,
+                Chronicler.NONE,
+                Runnable::run);
         QueryHandler echo = (view, query) -> query;
         shard = new ShardStateMachine(replica, node, new CommitRounds(), echo, this);
     }

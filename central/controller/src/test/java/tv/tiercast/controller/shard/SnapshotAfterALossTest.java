@@ -19,9 +19,14 @@ class SnapshotAfterALossTest {
     void aReplicaStillKnowsWhatTheSiteHasAndTheSnapshotLacks() {
         List<ByteString> snapshot =
                 lone.shard.capture().stream().map(Supplier::get).toList();
-        Declaration cut = Declaration.newBuilder().setSource("works").setSequence(1).setKbps(5_000).build();
+        Declaration cut = Declaration.newBuilder()
+                .setSource("works")
+                .setSequence(1)
+                .setKbps(5_000)
+                .build();
         lone.hear(LoneShard.fromSite(0)
-                .setTableTerms(TableTerms.newBuilder().addDeclarations(lone.fleet.seals().sealed(0, cut))));
+                .setTableTerms(TableTerms.newBuilder()
+                        .addDeclarations(lone.fleet.seals().sealed(0, cut))));
         lone.entries.clear();
 
         lone.shard.restore(snapshot).forEach(Runnable::run);

@@ -212,7 +212,9 @@ final class Surveyor {
     SecondLook lookAgain(Session session, long nowMs, long aheadMs) {
         int[] ladder = ladders.of(session.channel());
         // What the division of a line has denied a screen is its mates' due.
-        if (ladder == null || session.mayHoldUndated() || LinkState.isCrowded(Math.max(LinkState.NONE, session.surveyedLink()))) {
+        if (ladder == null
+                || session.mayHoldUndated()
+                || LinkState.isCrowded(Math.max(LinkState.NONE, session.surveyedLink()))) {
             return SecondLook.NOTHING;
         }
         SecondLook own = survey.lookAgain(session.filter(), session.channel(), ladder, session.kbps(), nowMs, aheadMs);

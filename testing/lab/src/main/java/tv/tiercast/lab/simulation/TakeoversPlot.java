@@ -30,6 +30,10 @@ final class TakeoversPlot {
                   - {at_s: 21, do: kill, node: agent-of-site-0, for_s: 3}
                 """, seed, seed);
         return new Plot(
-                seed, scenario, 1, LadderShape.BUILT_IN, List.of(new Twist(Twist.Kind.STARVATION, 6, 24, STALLED_AND_SLOW_AGENTS)));
+                seed,
+                scenario,
+                1,
+                LadderShape.BUILT_IN,
+                List.of(new Twist(Twist.Kind.STARVATION, 6, 24, STALLED_AND_SLOW_AGENTS)));
     }
 }
