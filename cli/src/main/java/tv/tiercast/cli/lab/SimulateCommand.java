@@ -47,7 +47,7 @@ public final class SimulateCommand implements Callable<Integer> {
             paramLabel = "MIX",
             description = "The kind of plot: default, tight, restore, long, fallback, lines, homes, unheard, stalls,"
                     + " slow, steady, codecs, renewals, packages, planned, tiers, channels, congestion, starved,"
-                    + " takeovers or tree.")
+                    + " takeovers, arrivals or tree.")
     private Mix mix = Mix.DEFAULT;
 
     @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")

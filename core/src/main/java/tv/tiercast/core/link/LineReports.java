@@ -130,7 +130,7 @@ final class LineReports {
                         || !any(screens, screen -> screen.isMeasured() && screen.filter.losesPackets()));
     }
 
-    /** After a takeover, the first screens to be heard may be those that lose packets on their own Wi-Fi. */
+    /** The screens that have been heard may be those that lose packets on their own Wi-Fi. */
     private static boolean hasUnheardScreen(List<LineScreen> screens, long nowMs) {
         return any(screens, screen -> isSilent(screen) && screen.filter.isYetToBeHeard(nowMs));
     }

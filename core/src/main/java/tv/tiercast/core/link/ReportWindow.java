@@ -46,6 +46,9 @@ abstract class ReportWindow extends PackedRow {
     /** At the last survey, only its being dated ahead left a punctual viewer with a lone report. */
     private static final Column LEFT_ALONE = LAYOUT.add(1);
 
+    /** Or with none. */
+    private static final Column LEFT_OUT = LAYOUT.add(1);
+
     ReportWindow(long[] cells, int at) {
         super(cells, at);
     }
@@ -85,6 +88,7 @@ abstract class ReportWindow extends PackedRow {
         long delayMs = aheadMs + get(ARRIVAL_AGE_MS);
         set(CUT_SHORT, count < 3 && delayMs > HARMLESS_DELAY_MS && count(datedMs - delayMs) >= 3);
         set(LEFT_ALONE, count == 1 && count(datedMs - aheadMs) > 1);
+        set(LEFT_OUT, count == 0 && count(datedMs - aheadMs) > 0);
         return count;
     }
 
@@ -138,6 +142,10 @@ abstract class ReportWindow extends PackedRow {
     /** Whether a lone report would have had a fellow, were the site's path to its leader not slow. */
     final boolean isLeftAlone() {
         return is(LEFT_ALONE) && !isSlow();
+    }
+
+    final boolean isLeftOut() {
+        return is(LEFT_OUT);
     }
 
     final boolean hasEverReported() {

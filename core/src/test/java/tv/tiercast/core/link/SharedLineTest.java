@@ -301,6 +301,21 @@ class SharedLineTest {
         assertThat(LinkState.mostKbps(screen.state(), 4500) < 4500).isEqualTo(lowered);
     }
 
+    @Test
+    void norIsOneWhoseReportsWouldNotOutlastASlowLog() {
+        Lineup lineup = threeLikeChannels();
+        LineScreen mate = reporting(lineup, 1, 0, 2500, List.of(5_000, 5_000, 5_000, 5_000));
+        mate.filter.report(5000, 5000, 5_000, LinkFilter.ABSENT, 300_000, 0);
+        LineScreen screen = reporting(lineup, 2, 3, 4500, List.of(20_000, 20_000));
+        LinkSurvey survey = new LinkSurvey();
+        survey.begin(6400, 1400);
+        screen.state = survey.survey(screen.filter, 2, new int[] {400, 4500}, 4500);
+
+        SharedLine.divide(List.of(mate, screen), 0, 6400, limit -> {});
+
+        assertThat(LinkState.mostKbps(screen.state(), 4500)).isEqualTo(4500);
+    }
+
     private static LineScreen reporting(Lineup lineup, int channel, int rank, int kbps, List<Integer> reportedKbps) {
         LinkFilter filter = new LinkFilter();
         for (int i = 0; i < reportedKbps.size(); i++) {

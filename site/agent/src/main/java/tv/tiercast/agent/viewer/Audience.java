@@ -279,7 +279,7 @@ public final class Audience {
         return reception.lacksReports(nowMs);
     }
 
-    /** @param slow the site is. At any other, no report is worth a wait, and a newcomer lacks reports for no fault of ours */
+    /** Unless the site is {@code slow}, no report is worth a wait, and a newcomer lacks reports for no fault of ours. */
     public SecondLook lookAgain(long viewer, boolean slow, long nowMs, long aheadMs) {
         Session session = sessions.find(viewer);
         if (session == null || (!slow && session.filter().isOnGuess(nowMs))) {

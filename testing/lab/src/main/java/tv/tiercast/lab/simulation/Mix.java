@@ -42,6 +42,8 @@ public enum Mix {
     STARVED,
     /** Sites of homes change their agents, which stall and are slow. */
     TAKEOVERS,
+    /** A crowd arrives at such sites and regroups their channels, while stores take seconds too. */
+    ARRIVALS,
     /** A plot of another mix, at sites with trees of links that bind and are cut. */
     TREE
 }

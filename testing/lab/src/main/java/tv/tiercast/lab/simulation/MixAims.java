@@ -33,7 +33,7 @@ final class MixAims {
                     case PACKAGES -> Set.of(Check.ENTITLEMENT, Check.STOP);
                     case CONGESTION -> Set.of(Check.INFERRED_READING, Check.LOWERING_BY_CUT);
                     case STARVED -> Set.of(Check.LOWERING, Check.ROOM_OF_THE_WAITING);
-                    case TAKEOVERS -> Set.of(Check.LOWERING, Check.RAISE_ON_A_LINE);
+                    case TAKEOVERS, ARRIVALS -> Set.of(Check.LOWERING, Check.RAISE_ON_A_LINE);
                     case STEADY -> Set.of(Check.STEADY_STATE);
                     case TREE -> Set.of(Check.LOAD_OF_A_BRANCH, Check.HANDOFF_ON_A_BRANCH, Check.LOWERING_ON_A_BRANCH);
                 });

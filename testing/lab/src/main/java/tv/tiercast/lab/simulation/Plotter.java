@@ -51,7 +51,8 @@ public final class Plotter {
         return switch (mix) {
             case HOMES -> HomesPlot.draw(seed);
             case STARVED -> StarvedPlot.draw(seed);
-            case TAKEOVERS -> TakeoversPlot.draw(seed);
+            case TAKEOVERS -> StarvedHomesPlot.withTakeovers(seed);
+            case ARRIVALS -> StarvedHomesPlot.withArrivals(seed);
             case TREE -> TreePlot.draw(seed);
             default -> new Plotter(seed, mix).plot(seed);
         };

@@ -47,6 +47,7 @@ class SimulationTest {
         "HOMES, 3",
         "STARVED, 4",
         "TAKEOVERS, 2",
+        "ARRIVALS, 1",
         "TREE, 6"
     })
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
