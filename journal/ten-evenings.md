@@ -21,7 +21,7 @@ The seed draws the sites' sizes, the shortage and the events' times. Even seeds 
 No site changed its agent unprovoked. A pass allows up to 2% of reports unread, and we did not keep that count for the runs that passed. These evenings are smaller than the ten of 105,000 to 150,000 viewers that 0.7.0 was given, so the two sets cannot be compared.
 
 **Nothing here is traced,** since the histories were not kept. All four runs on a calm host were quick enough, and one of the six others. The overflowing socket is what [a reader beside the lane](beside-the-lane.md) is for.
-Both findings are of a viewer of the lowest priority, in an evening with homes, that was [lowered past a tier that it could have had](bugs/lowered-for-want-of-a-survey.md). Screens on shared lines get no second look, which was our guess at the cause. [Later runs](bugs/screens-lowered-on-too-few-reports.md) found three.
+Both findings are of a viewer of the lowest priority, in an evening with homes, that was [lowered past a tier that it could have had](bugs/lowered-for-want-of-a-survey.md). Screens on shared lines get no second look, which was our guess at the cause. [Later runs](bugs/screens-lowered-on-too-few-reports.md) found it, and others.
 
 - 9306, at -0.134 s, site 6: from 2500 to 1500 (`CONSOLIDATION`), though it could have had 4500.
 - 9308, at 40.391 s, site 61: from 2500 to 400 (`SHARED_PORT`), though it could have had 800.

@@ -49,6 +49,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [burst-collapses-a-lane](burst-collapses-a-lane.md): A burst of channel changes collapsed a lane.
 - [bursty-group-looks-drained](bursty-group-looks-drained.md): A group that came in bursts looked drained.
 - [cancel-misses-an-unreported-site](cancel-misses-an-unreported-site.md): `budgets --cancel` missed a site that had yet to report.
+- [caps-outlast-their-record](caps-outlast-their-record.md): Behind a slow log, a screen was held to an old share of its line.
 - [change-after-a-restore-loses-later-channels](change-after-a-restore-loses-later-channels.md): A change of the network after a restore lost later channels, sites and devices.
 - [changes-that-a-site-has-missed](changes-that-a-site-has-missed.md): Changes that a site has missed.
 - [channel-change-deepens-a-hold-down](channel-change-deepens-a-hold-down.md): A regrouping lowered a viewer that had just held the new group's tier.

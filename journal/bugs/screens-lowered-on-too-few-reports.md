@@ -1,7 +1,7 @@
 # Screens in homes were lowered on too few reports
 
 **Found by** [two of ten evenings](../ten-evenings.md), and by four of five runs of `homes.yaml` or its start on five crowded cores, with one finding of `priority` each. The fifth had a quieter machine.
-Each time a viewer had reported on time, and the agent had fewer of its reports than it had sent. There were three causes.
+Each time a viewer had reported on time, and the agent had fewer of its reports than it had sent.
 
 ## Lowered past an open group
 
@@ -20,7 +20,7 @@ A lane that has been behind sends its Ticks late, and so must date reports early
 - A screen is waited for only while it has no fresh report at all. Waiting until its reports showed room was what once held sites for 3 s.
 - A plan for which no request waits gets a second look at any site, but no wait. Viewers that a request has just placed are left out there, or a crowd that wakes would have most reviews planned twice.
 
-The simulation has not shown this one, in about 200 seeds of three scenarios with stalled and slow agents. `OwedRidesTest` has five cases that fail without the mend.
+The simulation did not show this in about 150 seeds of three scenarios. It takes a crowd that keeps regrouping channels, which the new mix `arrivals` has: its seeds 8 and 18 showed it. `OwedRidesTest` has five cases that fail without the mend.
 
 ## Giving way to a raise at half the rate
 
@@ -34,8 +34,18 @@ A screen now keeps its tier while its reports are too few and show more than the
 In seed 14, the first two screens that a new agent heard both overflowed their own Wi-Fi. That passed for the line's overflow, and the third was lowered as a silent one.
 A line now waits up to 3 s for a screen that its agent has inherited and never heard. A line that does fail in a takeover is fitted that much later, but only if such a screen stays silent.
 
-`SharedLineTest` has a case for each of these two.
+In seed 85 of `arrivals` the same befell a screen whose reports were fresh, but would not outlast a slow log. The line waits for that one too.
 
-## What stays, by reading
+`SharedLineTest` has a case for each of these three.
 
-At a site that no longer counts as slow, a plan for requests still takes no second look. Nor does a screen ride if a line's halved rate has capped it.
+## What stays
+
+| Seeds of `arrivals` | Lowered wrongly | Raised late | Refused as `OVERLOAD` |
+|---|---|---|---|
+| 60, before | 4 | 2 | 1 |
+| 100, with the first three mends | 3 | 3 | 1 |
+| 100, with all, and [a fifth](caps-outlast-their-record.md) | 0 | 3 | 1 |
+
+Its stores take seconds, and the checker is not told. The late raises, of 11 s, are not traced.
+
+By reading, at a site that no longer counts as slow, a plan for requests still takes no second look. Nor does a screen ride if a line's halved rate has capped it.

@@ -1,7 +1,11 @@
 package tv.tiercast.core.plan.draft;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.LongConsumer;
@@ -37,27 +41,34 @@ final class LineCaps {
     /** For the record being planned. A request does not go by the survey's states. */
     private final Long2IntOpenHashMap askersKbps = new Long2IntOpenHashMap(0);
 
-    private Long2ObjectOpenHashMap<Cap> caps = new Long2ObjectOpenHashMap<>(0);
-    private LongSet waiting = new LongOpenHashSet(0);
-    private boolean anyNew;
-    private long version;
+    private final Long2ObjectOpenHashMap<Cap> caps = new Long2ObjectOpenHashMap<>(0);
+    private final LongSet waiting = new LongOpenHashSet(0);
+
+    /** Those that the record being planned has capped or put off. */
+    private final LongList unplanned = new LongArrayList(0);
+
+    /** For each of the others, the last record that did. A busy site always has some record that no survey has seen. */
+    private final Long2LongMap versions = new Long2LongLinkedOpenHashMap(0);
 
     LineCaps(LongConsumer onChange) {
         this.onChange = onChange;
     }
 
     void onSurvey(long surveyedVersion) {
-        if (!(caps.isEmpty() && waiting.isEmpty()) && surveyedVersion >= version) {
-            caps.keySet().forEach(onChange);
-            waiting.forEach(onChange);
-            waiting = new LongOpenHashSet(0);
-            caps = new Long2ObjectOpenHashMap<>(0);
-        }
+        versions.long2LongEntrySet().removeIf(entry -> {
+            boolean seen = entry.getLongValue() <= surveyedVersion;
+            if (seen) {
+                caps.remove(entry.getLongKey());
+                waiting.remove(entry.getLongKey());
+                onChange.accept(entry.getLongKey());
+            }
+            return seen;
+        });
     }
 
     void onPlanned(long plannedVersion) {
-        version = anyNew ? plannedVersion : version;
-        anyNew = false;
+        unplanned.forEach((long viewer) -> versions.put(viewer, plannedVersion));
+        unplanned.clear();
         askersKbps.clear();
     }
 
@@ -130,7 +141,7 @@ final class LineCaps {
     }
 
     private void noteChange(Seat seat) {
-        anyNew = true;
+        unplanned.add(seat.viewer);
         onChange.accept(seat.viewer);
     }
 }
