@@ -51,6 +51,7 @@ final class StarvedHomesPlot {
                 duration_s: 30
                 round_trip_ms: 10
                 """, seed, seed);
-        return new Plot(seed, scenario + rest, 1, ladders, List.of(new Twist(Twist.Kind.STARVATION, 6, 24, starvation)));
+        return new Plot(
+                seed, scenario + rest, 1, ladders, List.of(new Twist(Twist.Kind.STARVATION, 6, 24, starvation)));
     }
 }
