@@ -32,7 +32,7 @@ A screen now keeps its tier while its reports are too few and show more than the
 ## Lowered before it was heard
 
 In seed 14, the first two screens that a new agent heard both overflowed their own Wi-Fi. That passed for the line's overflow, and the third was lowered as a silent one.
-A line now waits up to 3 s for a screen that its agent has inherited and never heard. A line that does fail in a takeover is fitted that much later, but only if such a screen stays silent.
+A line now waits up to 3 s for a screen that its agent has inherited and never heard, or until a mate has been heard four times. A line that does fail in a takeover is fitted that much later, but only if such a screen stays silent.
 
 In seed 85 of `arrivals` the same befell a screen whose reports were fresh, but would not outlast a slow log. The line waits for that one too.
 

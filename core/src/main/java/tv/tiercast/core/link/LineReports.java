@@ -130,9 +130,11 @@ final class LineReports {
                         || !any(screens, screen -> screen.isMeasured() && screen.filter.losesPackets()));
     }
 
-    /** The screens that have been heard may be those that lose packets on their own Wi-Fi. */
+    /** A slow log or a takeover is no screen's own silence. Those that are heard meanwhile may be those that lose packets on their own Wi-Fi. */
     private static boolean hasUnheardScreen(List<LineScreen> screens, long nowMs) {
-        return any(screens, screen -> isSilent(screen) && screen.filter.isYetToBeHeard(nowMs));
+        return any(screens, screen -> isSilent(screen) && screen.filter.isLeftOut())
+                || (any(screens, screen -> isSilent(screen) && screen.filter.isYetToBeHeard(nowMs))
+                        && !any(screens, mate -> mate.filter.count(nowMs) == ReportWindow.SIZE));
     }
 
     private static boolean isSilent(LineScreen screen) {

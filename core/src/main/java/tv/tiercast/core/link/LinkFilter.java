@@ -320,9 +320,9 @@ public final class LinkFilter extends LossWindow {
         return has(0, CAPACITY);
     }
 
-    /** Whether it lacks reports for no fault of its own: they would not outlast a slow log, or it has only just been inherited. */
+    /** Whether it is inherited from another agent, and may not yet have had the time to report to this one. */
     boolean isYetToBeHeard(long nowMs) {
-        return isLeftOut() || (!hasEverReported() && !isOnGuess(nowMs) && silentMs() < FIRST_REPORT_MS);
+        return !hasEverReported() && !isOnGuess(nowMs) && silentMs() < FIRST_REPORT_MS;
     }
 
     /** Goes on from another agent's count. */
