@@ -36,6 +36,8 @@ final class LoneShard implements ShardStateMachine.Watcher {
     private final Queue<ByteString> open = new ArrayDeque<>();
 
     final List<ShardEntry> entries = new ArrayList<>();
+    final List<PeerMessage> sentToPeers = new ArrayList<>();
+    final NodeContext node;
     final ShardStateMachine shard;
     final ClusterView fleet;
     private long index;
@@ -53,11 +55,18 @@ final class LoneShard implements ShardStateMachine.Watcher {
         fleet = new ClusterView(
                 new Directory(1, List.of(), List.of(), List.of(), here, List.of(here), 1, settings), null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
+<<<<<<< HEAD
         NodeContext node = new NodeContext(
                 0,
                 () -> fleet,
                 unused -> false,
                 (to, number, message) -> {},
+=======
+        node = new NodeContext(
+                0,
+                () -> fleet,
+                (to, number, message) -> sentToPeers.add(message),
+>>>>>>> main
                 clock,
                 () -> 0,
                 counters,
