@@ -179,7 +179,20 @@ class OwedRidesTest {
         assertThatItRides(2_000);
     }
 
-<<<<<<< HEAD
+    @Test
+    void aBudgetThatCutsNothingDoesNotEndThatWait() {
+        widenTheRidersLink();
+        rig.controllers.announcedCommitMs = 5_000;
+        rig.controllers.announce();
+        rig.run(3_000);
+        newcomer.ask(6);
+        rig.run(100);
+
+        rig.controllers.declare(RAISED_KBPS + JOIN_KBPS + 101);
+        rig.run(500);
+        storeIn(0);
+
+        assertThatItRides(2_000);
     /** A lane that has been behind leaves a punctual viewer with as few reports. */
     @ParameterizedTest
     @CsvSource({"true, ''", "false, ''", "true, home", "false, home"})
@@ -228,22 +241,6 @@ class OwedRidesTest {
         screen.bandwidthKbps = bandwidthKbps;
         screen.receivedKbps = bandwidthKbps < 0 ? JOIN_KBPS : -1;
         return screen;
-=======
-    @Test
-    void aBudgetThatCutsNothingDoesNotEndThatWait() {
-        widenTheRidersLink();
-        rig.controllers.announcedCommitMs = 5_000;
-        rig.controllers.announce();
-        rig.run(3_000);
-        newcomer.ask(6);
-        rig.run(100);
-
-        rig.controllers.declare(RAISED_KBPS + JOIN_KBPS + 101);
-        rig.run(500);
-        storeIn(0);
-
-        assertThatItRides(2_000);
->>>>>>> main
     }
 
     private void widenTheRidersLink() {

@@ -55,18 +55,11 @@ final class LoneShard implements ShardStateMachine.Watcher {
         fleet = new ClusterView(
                 new Directory(1, List.of(), List.of(), List.of(), here, List.of(here), 1, settings), null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
-<<<<<<< HEAD
-        NodeContext node = new NodeContext(
-                0,
-                () -> fleet,
-                unused -> false,
-                (to, number, message) -> {},
-=======
         node = new NodeContext(
                 0,
                 () -> fleet,
+                unused -> false,
                 (to, number, message) -> sentToPeers.add(message),
->>>>>>> main
                 clock,
                 () -> 0,
                 counters,
