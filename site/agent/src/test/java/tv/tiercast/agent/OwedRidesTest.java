@@ -193,6 +193,8 @@ class OwedRidesTest {
         storeIn(0);
 
         assertThatItRides(2_000);
+    }
+
     /** A lane that has been behind leaves a punctual viewer with as few reports. */
     @ParameterizedTest
     @CsvSource({"true, ''", "false, ''", "true, home", "false, home"})
