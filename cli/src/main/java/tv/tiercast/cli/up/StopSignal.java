@@ -18,7 +18,7 @@ public final class StopSignal {
     /** Only for a process that will run {@code up}, on Linux. {@link #release} must follow. */
     public static void heed() {
         OwnProcess.skipHooksOnHangUp();
-        Runtime.getRuntime().addShutdownHook(new Thread(StopSignal::onShutdown, "stop"));
+        Runtime.getRuntime().addShutdownHook(new Thread(StopSignal::onShutdown));
     }
 
     /** The command has ended by itself, and a fault of its own must not stop the nodes. */
@@ -38,6 +38,7 @@ public final class StopSignal {
 
     private static void onShutdown() {
         come = true;
+        Thread.currentThread().setName("stopping");
         if (!released) {
             STOP.completeOnTimeout(() -> {}, 1, MINUTES).join().run();
         }

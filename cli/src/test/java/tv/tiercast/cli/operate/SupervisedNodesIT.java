@@ -72,7 +72,7 @@ class SupervisedNodesIT {
             tiercast.startProgram(List.of("mkfifo", "pipe.yaml")).ends(0);
             Distribution.Command second = tiercast.start("up", "pipe.yaml");
             String feed =
-                    "exec 3>pipe.yaml; kill $0; while kill -0 $0 && ! grep -qx stop /proc/$0/task/*/comm; do sleep 0.05; done;"
+                    "exec 3>pipe.yaml; kill $0; while kill -0 $0 && ! grep -qx stopping /proc/$0/task/*/comm; do sleep 0.05; done;"
                             + " cat site.yaml >&3";
             tiercast.startProgram(
                     List.of("sh", "-c", feed, String.valueOf(second.process().pid())));
