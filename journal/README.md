@@ -80,6 +80,7 @@ Read these first. They shaped the product most.
 - [emergency-broadcast](emergency-broadcast.md): One record changes everyone's channel, and a cut-off site can end it.
 - [planned-work](planned-work.md): A planned budget is a source of its own, and is fitted before it starts.
 - [taking-out-links-and-broadcasts](taking-out-links-and-broadcasts.md): Why shared links and emergency broadcasts were removed before their release, and what a sound design needs.
+- [a-stricter-checker-for-trees](a-stricter-checker-for-trees.md): Excuses that hold link by link, the last findings of `priority` on trees, and a quicker deep cut.
 - [a-tree-of-links](a-tree-of-links.md): One site as a whole ring, with a tree of links below its uplink, and homes behind access nodes.
 - [shared-links](shared-links.md): Sites behind one link are granted groups and room, in place of shares.
 
@@ -113,6 +114,7 @@ Read these first. They shaped the product most.
 - [copies-feed-an-overload](copies-feed-an-overload.md): Why a pause of one second slowed requests for five.
 - [a-swamped-controller](a-swamped-controller.md): A collapse after the loss of a data centre, what fed it, and why it is not mended.
 - [the-logs-links](the-logs-links.md): What kept that collapse going: BBR, and repeats that were passed on ahead of the log.
+- [real-time-for-the-log](real-time-for-the-log.md): Why a controller's shards run in real time, with five priorities tried within one run.
 - [a-cold-controller](a-cold-controller.md): A restarted controller leads nothing for 20 s, and why the goals for a failover are still missed.
 - [commit-rounds](commit-rounds.md): A leader's shards commit together as soon as the last commit ends, which halves a store for 1.8 cores.
 - [a-records-way](a-records-way.md): Sites ease off as a queue begins, shards keep to one thread, and memory comes with the audience. Priority and other collectors gained nothing.
@@ -173,7 +175,7 @@ Read these first. They shaped the product most.
 - [real-time-and-spinning](real-time-and-spinning.md): Why real-time threads hung a node, and what ordinary priority costs.
 - [a-storm-on-all-cores](a-storm-on-all-cores.md): Many sites' cuts are planned side by side, sealed by the senders, and repeated unasked.
 - [less-work-in-a-storm](less-work-in-a-storm.md): Cuts in batches, real time and short turns for a busy lane, a punctual lab, and the second after a storm.
-- [serving-first](serving-first.md): Rehearsals slowed a cold start fourfold, and now rest while the machine is busy.
+- [serving-first](serving-first.md): Rehearsals slowed a cold start fourfold, and now stop while the machine is full. One lane or two.
 - [cuts-first](cuts-first.md): A lane plans nothing while a cut waits for the forwarder.
 - [an-agents-lane-under-load](an-agents-lane-under-load.md): Where an agent's CPU goes at full size, and three goals that were missed.
 - [a-crowd-renews](a-crowd-renews.md): Renewals share a record, and what else shortened a mass wake.

@@ -259,6 +259,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [lowered-beside-an-open-group-after-an-outage](lowered-beside-an-open-group-after-an-outage.md): One seed lowered a viewer that could have had a higher group.
 - [lowered-for-an-equal](lowered-for-an-equal.md): A viewer was lowered to raise its equal.
 - [lowered-share-commits-for-ever](lowered-share-commits-for-ever.md): A lowered share committed records for ever.
+- [raised-late-behind-a-first-audience](raised-late-behind-a-first-audience.md): A starved lane gave a site a turn only every few seconds, and its raises then expired.
 - [lowered-for-want-of-a-survey](lowered-for-want-of-a-survey.md): On starved machines, a viewer was lowered past an open group that its link carried.
 - [m3u-entry-dropped-unnamed](m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
 - [machine-restart-forgets-phones](machine-restart-forgets-phones.md): A restart of the site's machine forgot its phones.
@@ -449,6 +450,8 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [request-erases-hold-down](request-erases-hold-down.md): A request that is installed with a move down erases its hold-down.
 - [request-hears-nothing-in-a-burst](request-hears-nothing-in-a-burst.md): In a burst, requests heard nothing for seconds.
 - [request-shields-a-basic-screen](request-shields-a-basic-screen.md): A basic screen that waited for an answer had its critical mate lowered.
+- [a-switchs-port-passes-for-a-home](a-switchs-port-passes-for-a-home.md): A switch's port name passed for a home.
+- [riders-and-floors-take-claimed-room](riders-and-floors-take-claimed-room.md): On a tree, a lower priority took room that a higher one waited for.
 - [request-takes-regrouped-room](request-takes-regrouped-room.md): A request took room that regrouping freed.
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
 - [requests-in-one-record-overfill-a-port](requests-in-one-record-overfill-a-port.md): Requests in one record overfill a port.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tv.tiercast.core.plan.TreeSite.link;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -106,6 +109,97 @@ class TreeOfLinksTest {
         assertThat(site.kbps(1)).isEqualTo(1_200);
         site.run(8_000);
         assertThat(site.kbps(1)).isEqualTo(6_000);
+    }
+
+    @Test
+    void aLoweredViewerRidesATierOfTheRingOnlyIfNobodyWaitsForThatRoomOnItsBranch() {
+        tree.join(1, "west", 1, CRITICAL);
+        tree.join(2, "west", 2, CRITICAL);
+        waitsInSilence(tree, 3, 2, 1_200, 9_000);
+        site.submit(List.of(TreeSite.behind("east", site.request(4, 1, "tv", BASIC, LinkState.of(3_000, 0)))));
+        tree.read("", 16_200);
+        site.report(4, TestSite.FAST);
+        site.takeSurvey();
+        assertThat(site.kbps(4)).isEqualTo(3_000);
+
+        tree.join(5, "west", 3, CRITICAL);
+
+        assertThat(site.kbps(4)).isEqualTo(1_200);
+    }
+
+    @Test
+    void aRiderGoesBackWhenTheNewcomerThatItRodeWithMovesOn() {
+        TreeSite few = new TreeSite(
+                SmallLineups.lineup(2, LADDER, LADDER),
+                42_000,
+                List.of(link("east", "", 40_000), link("west", "", 40_000)));
+        few.join(1, "west", 1, CRITICAL);
+        waitsInSilence(few, 2, 2, 1_200, 13_200);
+        few.site.submit(List.of(TreeSite.behind("east", few.site.request(3, 1, "tv", BASIC, LinkState.of(1_200, 0)))));
+        few.site.report(3, LinkState.of(3_000, 0));
+        few.site.takeSurvey();
+
+        few.join(4, "east", 1, CRITICAL);
+
+        assertThat(List.of(few.site.kbps(3), few.site.kbps(4))).containsExactly(1_200, 6_000);
+    }
+
+    /** The ring would have room if both moved up together. */
+    @Test
+    void aHoldOnAnotherBranchDelaysNoRaiseThatLowerPrioritiesCanMakeRoomFor() {
+        tree.join(1, "west", 1, CRITICAL);
+        for (long kbps : new long[] {1_200, 40_000, 1_200}) {
+            site.run(10_000);
+            tree.read("west", kbps);
+        }
+        site.submit(List.of(TreeSite.behind("east", site.request(2, 1, "tv", CRITICAL, LinkState.of(1_200, 0)))));
+        tree.join(3, "east", 2, BASIC);
+        tree.read("", 8_400);
+        tree.read("west", 40_000);
+
+        site.report(2, TestSite.FAST);
+        site.run(10_000);
+
+        assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(1_200, 6_000, 1_200);
+    }
+
+    /** The tablet cannot play the cheapest tier, so lowering it frees nothing. */
+    @Test
+    void aRaiseLeavesClaimedRoomWhereDevicesHaveDifferentLowestTiers() {
+        TreeSite odd = new TreeSite(SmallLineups.twoCodecs(4, 3), 42_000, List.of(link("east", "", 40_000)));
+        waitsInSilence(odd, 1, 1, 600, 2_600);
+        odd.site.submit(List.of(TreeSite.behind("east", odd.site.request(2, 2, "tablet", BASIC, TestSite.FAST))));
+
+        odd.join(3, "east", 3, STANDARD);
+
+        assertThat(List.of(odd.site.kbps(2), odd.site.kbps(3))).containsExactly(900, 600);
+    }
+
+    /** The west keeps the lowest tier and the highest open, and the middle one is at the premium viewer's goal. */
+    @Test
+    void noRoomIsKeptForATierAboveTheGoal() {
+        NetworkConfig.Builder network =
+                SmallLineups.lineup(2, new int[] {1_200, 5_900, 6_000}, LADDER).config().toBuilder();
+        network.getChannelsBuilder(0).getTiersBuilder(2).setCodec("h264");
+        network.getDevicesBuilder(1).addCodecs("h264");
+        TreeSite few = new TreeSite(
+                Lineup.of(network.build()), 42_000, List.of(link("east", "", 40_000), link("west", "", 40_000)));
+        few.site.submit(List.of(
+                TreeSite.behind("west", few.site.request(1, 1, "tablet", CRITICAL, TestSite.FAST)),
+                TreeSite.behind("west", few.site.request(2, 1, "tv", CRITICAL, LinkState.of(1_200, 0)))));
+        waitsInSilence(few, 3, 1, 1_200, 7_100);
+
+        assertThat(few.join(4, "east", 2, BASIC).getRefusalsList()).isEmpty();
+    }
+
+    /** A premium viewer in the east is cut, and cannot be raised when the room is back and the hold is over. */
+    private static void waitsInSilence(TreeSite tree, long viewer, int channel, long cutKbps, long laterKbps) {
+        tree.join(viewer, "east", channel, PREMIUM);
+        tree.read("east", cutKbps);
+        tree.site.report(viewer, LinkState.NONE);
+        tree.site.takeSurvey();
+        tree.read("east", laterKbps);
+        tree.site.run(10_000);
     }
 
     @Test
