@@ -22,3 +22,5 @@
 **No slate can do it.** Two sites that differ only in the sound of a channel which neither has had room to receive send the same slate, and ffmpeg picks its one decoder from that. What remains are new features: a field for the sound in the catalog, or transcoding in the relay.
 
 **The field.** A tier may now state `sound_codec`, and the first slate takes it. The slate lists AC-3 as ATSC does, and a DVB channel's would have gone to another PID, so `OutputPids` now counts both listings as one codec. The tests are `UnusualBoxesTest.andTheCatalogsSound` and `OutputPidsTest.oneCodecKeepsItsPidHoweverItIsListed`. The script, whose catalog states no sound, still shows its bug. A manifest's own word on its sound is not used.
+
+**No default mends it.** AC-3 as the default would pass the script and fail its control. The site could learn each channel's sound by joining it for a moment, but the script's budget is 0 from its start, and such a join would exceed it.
