@@ -46,6 +46,8 @@ In seed 85 of `arrivals` the same befell a screen whose reports were fresh, but 
 | 100, with the first three mends | 3 | 3 | 1 |
 | 100, with all, and [a fifth](caps-outlast-their-record.md) | 0 | 3 | 1 |
 
-Its stores take seconds, and the checker is not told. The late raises, of 11 s, are not traced.
+On real processes, `homes.yaml` then kept every promise with the seeds 7811 to 7813, on five cores that it saturated. The goal was ten seeds. What the second looks cost was not timed.
+
+The stores of `arrivals` take seconds, and the checker is not told. The late raises, of 11 s, are not traced.
 
 By reading, at a site that no longer counts as slow, a plan for requests still takes no second look. Nor does a screen ride if a line's halved rate has capped it.
