@@ -51,10 +51,8 @@ final class TreeAdmission {
         int mark = plan.mark();
         int keptLevel = Levels.shortfall(asker.rank) - 1;
         int bestCarried = asker.wish.bestOf(asker.feed.tiers() & asker.wish.options(), seat.heldTier());
-        // One that can play nothing cheaper would pin a group that could otherwise be lowered for a claim.
-        boolean takesNothing = asker.wish.penalty(bestCarried) == 0
-                && (asker.feed.withPictures(0, null) & asker.lowestOption()) != 0
-                && (former == null || !former.feed.equals(asker.feed));
+        boolean takesNothing =
+                asker.wish.penalty(bestCarried) == 0 && (former == null || !former.feed.equals(asker.feed));
         // A refusal would leave it where it is, so the room that it would free is nobody's to claim.
         asker.gone = true;
         long[] claimsKbps = claims.aboveKbps(takesNothing || !holds.wasScarce() ? 0 : asker.rank);
