@@ -425,3 +425,4 @@ The samples show two causes. One controller led every shard after each fault, an
 13. What do these and the mends of a starved lane change at two million, with default settings? Does real time for the shards help through faults?
 14. What gives way first, on the way to 15,000 sites and 500,000 changes a second, on three, six and nine controllers? Synthetic sites are enough for that.
 15. With all these mends, do the three scenarios keep every promise, run after run? Site machines had a third of a core idle while their first audience joined, so they get six cores.
+16. Does five million ride the loss of a data centre on nine controllers, which have 4,000 links each?
