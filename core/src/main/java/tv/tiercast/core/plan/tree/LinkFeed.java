@@ -107,7 +107,15 @@ final class LinkFeed {
 
     /** Whether it carries a tier for somebody who does not just ride along. */
     boolean hasOwnerOf(int tier) {
-        return cohorts(tier) > 0 && behind.stream().anyMatch(cohort -> cohort.tier == tier && !cohort.isRiding());
+        int riders = 0;
+        for (int i = 0, members = cohorts(tier); riders < members; i++) {
+            TreeCohort cohort = behind.get(i);
+            if (cohort.tier == tier && !cohort.isRiding()) {
+                return true;
+            }
+            riders += cohort.tier == tier ? 1 : 0;
+        }
+        return false;
     }
 
     int costKbps(int tiers) {

@@ -22,6 +22,7 @@ final class TreeRaising {
     private static final double LATER_WEIGHT = 0.01;
 
     private static final long LEAST_ROOM_KBPS = 100;
+    private static final int UNKNOWN = -1;
 
     /** @param whole it is for all behind the feed's link, and not just for those whose last link that is */
     private record Step(LinkFeed feed, boolean whole, int tier, double gainPerCost, int listing) {}
@@ -166,29 +167,34 @@ final class TreeRaising {
 
     private void list(FedChannel channel) {
         channel.listing++;
-        int tiers = 0;
+        int fitting = UNKNOWN;
         List<TreeCohort> cohorts = channel.uplink.behind;
         for (int i = 0; i < cohorts.size(); i++) {
-            tiers |= wanted(cohorts.get(i));
-        }
-        listedTiers = withUplinkRoom(channel.uplink, tiers);
-        if (listedTiers != 0) {
-            list(channel.uplink);
+            int tiers = wanted(cohorts.get(i));
+            fitting = tiers != 0 && fitting == UNKNOWN ? tiersWithUplinkRoom(channel.uplink) : fitting;
+            if (keepFitting(tiers, fitting) != 0) {
+                listedTiers = fitting;
+                list(channel.uplink);
+                return;
+            }
         }
     }
 
-    /** Leaves out the tiers for which the uplink lacks room even if the rank left all its others. After a deep cut, that is most. */
-    private int withUplinkRoom(LinkFeed uplink, int tiers) {
+    private int keepFitting(int tiers, int fitting) {
+        if ((tiers & ~fitting) != 0) {
+            shortLinks.set(LinkTree.UPLINK);
+        }
+        return tiers & fitting;
+    }
+
+    /** Those that would fit if the rank left all its others. After a deep cut, few do. */
+    private int tiersWithUplinkRoom(LinkFeed uplink) {
         long others = uplink.tiersByRank() & ~LinkFeed.bitsOf(rank);
         long mostKbps = uplink.floorKbps(uplink.tiersByRank(), level)
                 + Math.max(0, limitsKbps[LinkTree.UPLINK] - plan.floorKbps(LinkTree.UPLINK, level));
         int fitting = 0;
-        for (int rest = tiers; rest != 0; rest &= rest - 1) {
-            int tier = Integer.numberOfTrailingZeros(rest);
+        for (int tier = 0; tier < uplink.channel.ladder.size(); tier++) {
             fitting |= uplink.floorKbps(others | LinkFeed.bit(rank, tier), level) <= mostKbps ? 1 << tier : 0;
-        }
-        if (fitting != tiers) {
-            shortLinks.set(LinkTree.UPLINK);
         }
         return fitting;
     }
@@ -216,7 +222,7 @@ final class TreeRaising {
     }
 
     private void queue(LinkFeed feed, boolean whole, int tiers) {
-        for (int rest = tiers & listedTiers; rest != 0; rest &= rest - 1) {
+        for (int rest = keepFitting(tiers, listedTiers); rest != 0; rest &= rest - 1) {
             int tier = Integer.numberOfTrailingZeros(rest);
             if (weigh(feed, whole, tier)) {
                 steps.add(new Step(feed, whole, tier, gain / Math.max(cost, Float.MIN_NORMAL), feed.channel.listing));

@@ -96,8 +96,8 @@ final class TreeShedding {
     /** A ride can tie a kept priority to a group that has no room. So what fails with rides is tried again without. */
     int fitLinks(int keptLevel) {
         int mark = plan.mark();
-        int lacking = fitLinks(keptLevel, true);
-        if (lacking == FITS || !plan.anyRodeSince(mark, keptLevel)) {
+        int lacking = fitLinks(keptLevel, raisesAnyone);
+        if (lacking == FITS || !raisesAnyone || !plan.anyRodeSince(mark, keptLevel)) {
             return lacking;
         }
         plan.undo(mark);
