@@ -35,7 +35,7 @@ Printing every move of the record at fault, with its caller, explained each in m
 | 221, 7032, 7255 | A raise was checked against claims by a link's *floor*, which is only a bound where devices or channels have different lowest tiers. | The step is checked again once it is made, by the exact least load. |
 | 37, 276 | A lowered viewer's former tier had no room on the ring. Giving it back took a higher tier, which the ring carried anyway and its branch did not. | Such a step waits for the others of its level, and must leave what is claimed. |
 | 7268 | A rider stayed on a tier that the asker only passed through. | Riders go back before anything is restored, if that fits. |
-| 49 | The trial that finds claims let a higher priority ride up, and counted that as waited for. | The trial has no rides. |
+| 49, 12307 | The trial that finds claims let a higher priority ride up, or move down at no loss, and counted what that added as waited for. | The trial moves only lower priorities, and only down. |
 | 11168, 11373 | That trial also gave tiers above the goal, and tiers that only another viewer's raise made room for. | It gives only what each viewer waits for now. |
 | 11368 | Making room for a raise put a rider on another branch, which was held, so the raise was dropped until that hold ended. | The way without rides is then tried. Its test showed that a review's rides ignored holds, which they no longer do. |
 | 7022 | The checker's mistake. A raise on a full branch puts its lower priorities on tiers of their own, which the ring must carry too. | The checker's bound on claims includes those. |
@@ -45,6 +45,16 @@ The earlier attempt at 276 and 7268 forbade every ride with a newcomer. That lef
 With the second mend, seed 7268 showed a true conflict. A lowered viewer "could have had" a higher tier, and a higher priority waited for that room on the branch. No plan satisfies both of the checker's rules, and the promise says that the room is kept.
 So the checker has two new allowances, which a second reader has passed. Neither applies without a tree.
 
+| Fresh seeds | Code | Failed |
+|---|---|---|
+| 7001-7300 | The old checker and planner | 4 of `priority`, and a planner's failure that needs no tree |
+| 1-400 | The stricter checker | 4 of `priority` |
+| 7301-7699 and 10001-10400 | The first mends | None |
+| 11001-11400 | The same | 11168, 11368 and 11373 |
+| 12001-12560 | Their mends | 12307, and 12029 |
+
+Seed 12029 breaks `fresh`, and is not mended. By reading it is the checker's mistake, and needs no tree. A site lost its table and both agents 1 ms after an early cut, so it lost that cut, which is allowed. The checker then first saw the opening as a net effect, and took the stored tier for a raise.
+Seed 6333, whose controllers stored nothing for 9 s, has another history by now and passes, so that issue has no test.
 
 ## A branch's cut just before the ring's
 
@@ -60,7 +70,20 @@ The checker used to excuse this at any age, and now does so for a second. It sta
 
 ## The time of a deep cut
 
-After a cut of the ring to 30%, over half of the planning went into listing steps that the uplink had no room for. `TreeRaising` now asks that once for each channel and tier. The cuts' decisions are the same, by their hashes.
+After a cut of the ring to 30%, over half of the planning went into listing steps that the uplink had no room for. `TreeRaising` now asks that once for each channel and tier. By itself, that took the median from 11.8 to 7.3 ms in a single run on busy cores, with the same decisions by their hashes.
+
+`TreeBenchmark` then timed the old code and all these changes in turn, on a quiet machine: 16 branches and 10,000 viewers in memory, one thread's CPU time, 100 warm rounds, on seeds 52 to 54. Under 0.1 s was stolen in each run. Seed 51 is left out, since the old code's run lost 14 s to the host.
+
+| Planning, ms | Old p50 | Old p99 | New p50 | New p99 |
+|---|---|---|---|---|
+| The ring to 70% | 4.5-4.8 | 5.9-6.9 | 3.3-3.7 | 4.0-5.4 |
+| The ring to 30% | 9.7-10.3 | 12.4-18.1 | 5.3-7.2 | 7.4-8.9 |
+| The ring to 3% | 9.8-9.9 | 11.1-15.9 | 6.9-7.2 | 8.9-12.8 |
+| A branch to 30% | 3.4-3.7 | 4.2-4.8 | 3.4-6.0 | 4.6-10.3 |
+| The same, with the ring full | 3.4-5.0 | 4.4-6.3 | 3.5-11.7 | 5.6-16.5 |
+| A review with ample room, of 20 | 3.1-3.9 | 17-18 | 3.3-4.2 | 25-38 |
+
+**A branch's cut was slower on one seed of four, and the slowest review on all** (60 ms on seed 51). Neither is traced. The mends leave the audience on slightly other tiers, so the two do not cut the same table. An earlier form of the change was slower for a branch on all of seeds 41 to 43, at 6.0 to 9.4 ms against 3.7 to 5.5. Applying the ring's deepest cut takes a further 3.4 ms for each ledger.
 
 
 What is left is spread over reading the table in, and shedding one group at a time. The owner and the forwarder then each apply a row for each viewer, so a deep cut needs rules for cohorts before it can fit 15 ms as a whole.

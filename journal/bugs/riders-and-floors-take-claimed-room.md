@@ -6,4 +6,4 @@
 
 **Fix.** [The journal's file](../a-stricter-checker-for-trees.md#the-findings) has each mend.
 
-**Tests.** Five in `TreeOfLinksTest`, which fail without the fixes. The needless refusals of seeds 49 and 11168 have none of their own.
+**Tests.** Five in `TreeOfLinksTest`, which fail without the fixes. The needless refusals of seeds 49, 11168 and 12307 have none of their own.
