@@ -114,6 +114,7 @@ Read these first. They shaped the product most.
 - [copies-feed-an-overload](copies-feed-an-overload.md): Why a pause of one second slowed requests for five.
 - [a-swamped-controller](a-swamped-controller.md): A collapse after the loss of a data centre, what fed it, and why it is not mended.
 - [the-logs-links](the-logs-links.md): What kept that collapse going: BBR, and repeats that were passed on ahead of the log.
+- [real-time-for-the-log](real-time-for-the-log.md): Why a controller's shards run in real time, with five priorities tried within one run.
 - [a-cold-controller](a-cold-controller.md): A restarted controller leads nothing for 20 s, and why the goals for a failover are still missed.
 - [commit-rounds](commit-rounds.md): A leader's shards commit together as soon as the last commit ends, which halves a store for 1.8 cores.
 - [a-records-way](a-records-way.md): Sites ease off as a queue begins, shards keep to one thread, and memory comes with the audience. Priority and other collectors gained nothing.
@@ -174,14 +175,14 @@ Read these first. They shaped the product most.
 - [real-time-and-spinning](real-time-and-spinning.md): Why real-time threads hung a node, and what ordinary priority costs.
 - [a-storm-on-all-cores](a-storm-on-all-cores.md): Many sites' cuts are planned side by side, sealed by the senders, and repeated unasked.
 - [less-work-in-a-storm](less-work-in-a-storm.md): Cuts in batches, real time and short turns for a busy lane, a punctual lab, and the second after a storm.
-- [serving-first](serving-first.md): Rehearsals slowed a cold start fourfold, and now rest while the machine is busy.
+- [serving-first](serving-first.md): Rehearsals slowed a cold start fourfold, and now stop while the machine is full. One lane or two.
 - [cuts-first](cuts-first.md): A lane plans nothing while a cut waits for the forwarder.
 - [an-agents-lane-under-load](an-agents-lane-under-load.md): Where an agent's CPU goes at full size, and three goals that were missed.
 - [a-crowd-renews](a-crowd-renews.md): Renewals share a record, and what else shortened a mass wake.
 - [riders-share-a-record](riders-share-a-record.md): Requests that open groups can serve share a record, and why a test of overload passes by chance.
 - [riders-without-a-survey](riders-without-a-survey.md): What a record of riders no longer looks at, and where a lane's goals stand.
 - [beside-the-lane](beside-the-lane.md): Other threads read a busy lane's reports and send its answers. It halved a wake, and is only a patch.
-- [ten-evenings](ten-evenings.md): Uneven sites, homes, rushes and a lost agent, of which four in ten met the goal.
+- [ten-evenings](ten-evenings.md): Uneven sites, homes, rushes and a lost agent, of which four in ten met the goal, and eight with two lanes. What stands in the way of a lane's goals.
 - [a-large-sites-takeover](a-large-sites-takeover.md): Why admissions stalled after a takeover at 50,000 viewers, and what a lane's time goes on.
 - [past-a-lanes-limit](past-a-lanes-limit.md): Who gets an overloaded lane's time, and where it still collapses.
 - [where-a-takeovers-time-goes](where-a-takeovers-time-goes.md): What each change to a takeover gains by itself.
