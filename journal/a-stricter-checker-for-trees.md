@@ -38,6 +38,7 @@ Printing every move of the record at fault, with its caller, explained each in m
 | 49, 12307 | The trial that finds claims let a higher priority ride up, or move down at no loss, and counted what that added as waited for. | The trial moves only lower priorities, and only down. |
 | 11168, 11373 | That trial also gave tiers above the goal, and tiers that only another viewer's raise made room for. | It gives only what each viewer waits for now. |
 | 11368 | Making room for a raise put a rider on another branch, which was held, so the raise was dropped until that hold ended. | The way without rides is then tried. Its test showed that a review's rides ignored holds, which they no longer do. |
+| 6, once other timings had changed | A newcomer on an open tier skipped the claims, though its device could play no lower one, and so pinned that group. | It skips them only if it can fall with the others. |
 | 7022 | The checker's mistake. A raise on a full branch puts its lower priorities on tiers of their own, which the ring must carry too. | The checker's bound on claims includes those. |
 
 The earlier attempt at 276 and 7268 forbade every ride with a newcomer. That left viewers below their goals for good, since some raises under `max_groups` need one. Taking a ride back afterwards costs no raise.

@@ -192,6 +192,21 @@ class TreeOfLinksTest {
         assertThat(few.join(4, "east", 2, BASIC).getRefusalsList()).isEmpty();
     }
 
+    /** The tablet would take no room now, but could not be lowered with the TV. */
+    @Test
+    void aNewcomerMayNotPinAGroupWhoseRoomIsWaitedFor() {
+        TreeSite odd = new TreeSite(SmallLineups.twoCodecs(4, 2), 42_000, List.of(link("east", "", 40_000)));
+        waitsInSilence(odd, 1, 1, 600, 1_800);
+        odd.join(2, "east", 2, BASIC);
+        odd.read("east", 1_500);
+        assertThat(odd.site.kbps(2)).isEqualTo(900);
+
+        SiteRecord record = odd.site.submit(
+                List.of(TreeSite.behind("east", odd.site.request(3, 2, "tablet", BASIC, TestSite.FAST))));
+
+        assertThat(record.getRefusalsList()).extracting(Refusal::getReason).containsExactly(Reason.PRIORITY);
+    }
+
     /** A premium viewer in the east is cut, and cannot be raised when the room is back and the hold is over. */
     private static void waitsInSilence(TreeSite tree, long viewer, int channel, long cutKbps, long laterKbps) {
         tree.join(viewer, "east", channel, PREMIUM);

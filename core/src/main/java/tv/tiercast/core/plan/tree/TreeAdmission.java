@@ -51,8 +51,9 @@ final class TreeAdmission {
         int mark = plan.mark();
         int keptLevel = Levels.shortfall(asker.rank) - 1;
         int bestCarried = asker.wish.bestOf(asker.feed.tiers() & asker.wish.options(), seat.heldTier());
-        boolean takesNothing =
-                asker.wish.penalty(bestCarried) == 0 && (former == null || !former.feed.equals(asker.feed));
+        boolean takesNothing = asker.wish.penalty(bestCarried) == 0
+                && (former == null || !former.feed.equals(asker.feed))
+                && (!holds.wasScarce() || canFallWithOthers(asker, bestCarried));
         // A refusal would leave it where it is, so the room that it would free is nobody's to claim.
         asker.gone = true;
         long[] claimsKbps = claims.aboveKbps(takesNothing || !holds.wasScarce() ? 0 : asker.rank);
@@ -82,6 +83,16 @@ final class TreeAdmission {
             }
         }
         return obstacle;
+    }
+
+    /** Otherwise its device would keep a group open that the others could leave. */
+    private static boolean canFallWithOthers(TreeCohort asker, int tier) {
+        for (LinkFeed feed = asker.feed; feed != null; feed = feed.above) {
+            if ((feed.withPictures(0, null) & asker.options() & ((2 << tier) - 1)) == 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private List<Reservation> refusedAbove(Seat seat) {
