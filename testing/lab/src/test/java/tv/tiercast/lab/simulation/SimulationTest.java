@@ -46,6 +46,8 @@ class SimulationTest {
         "LINES, 10",
         "HOMES, 3",
         "STARVED, 4",
+        "TAKEOVERS, 2",
+        "ARRIVALS, 1",
         "TREE, 6"
     })
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
