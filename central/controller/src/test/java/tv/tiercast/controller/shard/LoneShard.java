@@ -39,6 +39,7 @@ final class LoneShard implements ShardStateMachine.Watcher {
     final List<PeerMessage> sentToPeers = new ArrayList<>();
     final NodeContext node;
     final ShardStateMachine shard;
+    final ClusterView fleet;
     private long index;
 
     LoneShard() {
@@ -51,12 +52,13 @@ final class LoneShard implements ShardStateMachine.Watcher {
         ByteString settings = SettingsEdits.first(network.build(), MasterKeys.generate(1, () -> 1), ByteString.EMPTY)
                 .toByteString();
         Placement here = new Placement(List.of(0), Replica.NOBODY);
-        ClusterView fleet = new ClusterView(
+        fleet = new ClusterView(
                 new Directory(1, List.of(), List.of(), List.of(), here, List.of(here), 1, settings), null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
         node = new NodeContext(
                 0,
                 () -> fleet,
+                unused -> false,
                 (to, number, message) -> sentToPeers.add(message),
                 clock,
                 () -> 0,
