@@ -112,7 +112,7 @@ Read these first. They shaped the product most.
 - [patience-with-a-peer](patience-with-a-peer.md): Six rules turned load into changes of leader, and what replaced them.
 - [a-starved-voter](a-starved-voter.md): Five timers kept an election from ending when it needed a slow controller.
 - [copies-feed-an-overload](copies-feed-an-overload.md): Why a pause of one second slowed requests for five.
-- [a-swamped-controller](a-swamped-controller.md): A collapse after the loss of a data centre, what fed it, and why it is not mended.
+- [a-swamped-controller](a-swamped-controller.md): A collapse after the loss of a data centre, and what fed it.
 - [the-logs-links](the-logs-links.md): What kept that collapse going: BBR, and repeats that were passed on ahead of the log.
 - [real-time-for-the-log](real-time-for-the-log.md): Why a controller's shards run in real time, with five priorities tried within one run.
 - [a-cold-controller](a-cold-controller.md): A restarted controller leads nothing for 20 s, and why the goals for a failover are still missed.

@@ -2,7 +2,7 @@
 
 **Problem.** Five million viewers on six controllers rode both bursts of `national-event`, and then lost a data centre. Nothing was stored for the remaining 125 s, and 1.75 million requests were refused. With nothing to store, each survivor took 40,000 to 65,000 packets a second, against 22,000 to 30,000 in calm. The controllers' own messages waited in the same queues.
 
-**The changes below did not end it.** With them agents send much less in that state, and a fleet that has room recovers a little sooner. One that is near its survivors' limit still stays down.
+**The changes below did not end it.** With them agents send much less in that state, and a fleet that has room recovers a little sooner. One that is near its survivors' limit still stayed down, until [the log's links](the-logs-links.md) were mended.
 
 ## What fed it
 

@@ -410,7 +410,7 @@ In the burst the mean controller computed for 3.3 cores, was in the kernel for 2
 
 The samples show two causes. One controller led every shard after each fault, and 30,000 questions a second then filled its datagrams' thread, since standbys no longer rested. And leaders passed shards on 32 times for a queue that the fault had brought. [Both have mends](a-records-way.md#a-standby-rests), which came after that run.
 
-## What stands in the way now
+## What stood in the way then
 
 1. **Two survivors that are near their limit [do not recover](a-swamped-controller.md).** Synthetic sites show it at 5,600 sites on three controllers, and not at 4,000.
 2. **A fault within seconds of a restart** leaves one controller with every shard, and a cold one with the only other vote. Requests then wait for seconds.
@@ -420,9 +420,120 @@ The samples show two causes. One controller led every shard after each fault, an
 
 ## With the log's links mended
 
+Each question was written down before its machines were borrowed. All these runs had an MTU of 1,500, real disks and a link for each site.
+
 11. Does `national-event` now survive the loss of a data centre on six controllers, at an ordinary MTU?
-12. A controller's shards wait for a core for as long as they run. Which priority ends that? Change it every few seconds within one run, so that the hosts' noise falls on all alike.
+12. A controller's shards wait for a core for as long as they run. Which priority ends that? [Real time does](real-time-for-the-log.md).
 13. What do these and the mends of a starved lane change at two million, with default settings? Does real time for the shards help through faults?
 14. What gives way first, on the way to 15,000 sites and 500,000 changes a second, on three, six and nine controllers? Synthetic sites are enough for that.
 15. With all these mends, do the three scenarios keep every promise, run after run? Site machines had a third of a core idle while their first audience joined, so they get six cores.
 16. Does five million ride the loss of a data centre on nine controllers, which have 4,000 links each?
+
+### Two million
+
+The first four runs shared 60 site machines of four cores. Their builds had counters of messages, which are not in the product.
+
+| p50 / p99, ms | The limit | Joins | Links' cuts | Operators' | Promises |
+|---|---|---|---|---|---|
+| `restarts` | 16 / 80 | 69 / 6,193 | 9 / 367 | 565 / 3,015 | Kept |
+| The same in real time, by a script | 19 / 89 | 54 / 1,401 | 10 / 272 | 241 / 627 | Kept |
+| `short-evening`, likewise, with one lane | 20 / 72 | 65 / 1,368 | 80 / 1,049 | | 13 `priority` |
+| With two lanes, and the product's real time | 21 / 115 | 62 / 1,982 | 80 / 2,007 | | 22 `durable`, 37 `priority` |
+
+The findings that we read were all at the sites of one machine, which lost 44% of its cores during a start. In the third run its standby owned them, and dropped reports that the lab could not see. In the fourth its agent and forwarder stalled at the cut, so the standby's fallbacks took over 5 s to be stored. The one that we followed took 5.7 s, and was not lost.
+
+The last six ran on two fleets, A and B, of 60 site machines with six cores, with the lab's defaults. Their build was a trial merge of the day's mends, without the later ones to [the doubt in datagrams](a-swamped-controller.md). No run was left out.
+
+| p50 / p99, ms | Fleet | The limit | Joins | The same on unstarved machines | Links' cuts | Operators' | Promises |
+|---|---|---|---|---|---|---|---|
+| `short-evening` | A | 24 / 77 | 77 / 545 | 71 / 506 | 55 / 279 | | Kept |
+| | B | 14 / 79 | 38 / 532 | 30 / 108 | 56 / 299 | | Kept |
+| | A | 23 / 113 | 59 / 1,227 | 48 / 844 | 55 / 1,093 | | 812 `priority` |
+| `restarts` | B | 14 / 49 | **29 / 224** | 27 / 167 | 8 / 91 | 153 / 307 | Kept |
+| | A | 23 / 175 | 84 / 8,344 | 65 / 6,521 | 9 / 181 | 586 / 3,015 | 1 `budget`, 139 `priority` |
+| | B | 17 / 96 | 41 / 1,458 | 34 / 676 | 10 / 1,008 | 182 / 844 | Kept |
+
+**In both broken runs, the eleven findings that the lab printed were at one machine's sites.** That machine lost 50 to 70% of its cores to its host throughout the run that we looked at, and its lab's viewers ran up to 4.3 s late. We did not read the other findings. A's controllers also lost 11 to 23% on average, and B's 2 to 7%.
+Nobody was refused for overload, and no leader changed without a fault while a scenario played. The three `restarts` refused 0, 4,829 and 162 requests as cut off. Only the first was a measurement by the lab's own standard.
+
+| p50 / p99, ms, in the first run of each | The limit | The wait | Of that: the lab's delay | To delivery | To the answer |
+|---|---|---|---|---|---|
+| `short-evening`: in calm | 21 / 70 | 39 / 243 | 0.1 / 9 | 38 / 239 | 0.1 / 6 |
+| In the burst | 31 / 72 | 105 / 569 | 0.1 / 16 | 104 / 561 | 0.3 / 10 |
+| `restarts`: between storms | 14 / 47 | 27 / 180 | 0.1 / 11 | 26 / 167 | 0.1 / 10 |
+| In a storm, with a fault | 14 / 50 | 32 / 252 | 0.1 / 12 | 31 / 244 | 0.1 / 11 |
+
+| When the site machines had finished, in those runs | Half | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| The first audience, s | 18; 12 | 24; 20 | 29; 33 | It lost 28% to its host; it was 94% busy. |
+| Every link halved, ms | 57 | 131 | 313 | It lost 26%. |
+| The burst of 10 s, s | 10.20 | 10.25 | 10.42 | A controller lost 29%. |
+| Six storms by link, ms | 6 to 8 | 11 to 20 | 59 to 102 | It lost 38 to 62%. |
+| Six operator's storms, ms | 42 to 223 | 137 to 272 | 193 to 341 | It lost 40 to 62%, after an election. |
+
+| Cores of the mean machine | Computing | Kernel | Disk | Idle | Stolen | Threads |
+|---|---|---|---|---|---|---|
+| A controller in the burst | 3.1 | 1.9 | 0.45 | 1.1 | 1.4 | Shards 1.0, the history 0.6, the collector 0.6, links 0.4 |
+| In a storm, with a fault | 2.9 | 1.9 | 0.3 | 2.7 | 0.15 | Shards 0.7, compilers 0.4, links 0.3 |
+| A site machine in the burst | 1.7 | 1.0 | 0.1 | 2.7 | 0.5 | Lanes 1.0, the lab 0.45 |
+
+### Five million
+
+All three had 149 site machines, 20 ms from controllers in three data centres that are 10 ms apart.
+
+| p50 / p99, ms | Six controllers, site machines of four cores | Six, of six cores | Nine, of six cores |
+|---|---|---|---|
+| The build | The mended links | Also real time, and the lanes' mends | As in the last six runs |
+| The limit | 28 / 54 | 46 / 913 | 29 / 89 |
+| All requests | 80 / 8,225 | 138 / 113,246 | **78 / 2,507** |
+| In calm | 51 / 205 | 92 / 85,459 | 54 / 360 |
+| In the bursts, before the fault | 80 / 259 | 102 / 113,770 | 72 / 537 |
+| In the burst, with the fault | 367 / 9,568 | 25,035 / 113,246 | 257 / 4,293 |
+| 600 links' cuts | 20 / 111 | 17 / 86 | 24 / 159 |
+| An operator's cut of 600 sites | 259 / 375 | It never fitted. | 124 / 319 |
+| Refused as cut off; for overload | 129,306; 39 | 1,176,430; 320 | 9,724; 4 |
+| Findings | 4 `priority` | 151 `budget`, 63,274 `priority` | 15 `priority` |
+| The most that a controller lost to its host, with the fault | 17% | 56% | 35% |
+
+**None kept every promise.** In the first and the third, the findings that the lab printed were all raises that came 8 to 11 s late while the first audience joined. In the third, leaders were changing then, on controllers that lost a third of their cores.
+**The second stored little for nearly two minutes.** One survivor had lost 55 to 70% of its cores since before the fault, and passed 15,000 packets a second each way, where calm needs 23,000. Once its neighbour had gone, half of the shards needed its vote.
+
+| When the site machines had finished, with nine | Half | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| The first audience, s | 25 | 27 | 42 | It lost 48% to its host. |
+| The kick-off's burst of 15 s, s | 15.1 | 15.2 | 18.6 | It lost 42%. |
+| Half time's burst of 10 s, s | 10.9 | 11.4 | 19.2 | It lost 51%, and met the fault. |
+| The links' cuts, ms | 22 | 81 | 179 | It lost 59%. |
+| The operator's cut, ms | 260 | 294 | 394 | It lost 63%. |
+
+In the burst with the fault, the mean controller computed for 1.9 cores, was in the kernel for 1.7, waited for its disk for 0.4, idled for 3.0 and lost 1.0. The mean site machine computed for 1.4, was in the kernel for 1.2, idled for 1.9 and lost 1.3.
+
+### Where it breaks
+
+Synthetic sites with standbys ran on 40 machines, 10 ms from controllers of eight cores, from a cold start. The load then rose in steps of 8 s. Each row is one run, with the counters in its build, unless it says otherwise.
+
+| Sites; controllers | Links of each | Outcome |
+|---|---|---|
+| 6,000; six | 6,000 | It carried 500,000 requests a second, and refused none. |
+| 15,000; nine | 10,000 | The start never ended. |
+| 6,000; three | 12,000 | The same, in three runs: with real time, without it, and with a first mend of the copies. |
+
+| Requests a second, on six | 28,000 | 100,000 | 200,000 | 300,000 | 400,000 | 500,000 |
+|---|---|---|---|---|---|---|
+| A store in the usual second, p50 / p99 in ms, at the median of five site machines | 26 / 48 | 34 / 81 | 46 / 109 | 49 / 108 | 54 / 139 | 51 / 597 |
+| Cores of a controller, without its history | 2.0 | 2.5 | 2.7 | 2.9 | 3.3 | 3.7 |
+| Thousands of its packets a second, in and out | 42 | 63 | 70 | 68 | 73 | 77 |
+
+**Links give way first, and not requests.** Records gather, so eighteen times the requests need under twice the packets. But each link costs some seven packets a second in calm, and more when answers are late. These machines' tunnels pass 60,000 to 100,000. Past that, the controllers' own round trips grew to between 1 and 10 s, with cores idle. Reno adds to that queue, since such a tunnel drops nothing.
+Three controllers had started 5,600 sites four times from 20 machines, so the limit is not sharp.
+
+## What stands in the way now
+
+1. **A controller whose network is full does not recover until the load or its host lets go.** The sites' questions alone can fill it, and the log's links wait in the same queue. That takes about 10,000 links on these machines, or 6,000 on one that loses over half its cores. Fewer questions for each site, or a network of their own for the controllers, would move it.
+2. **The hosts set the tail.** The bare probe's own p99 was 49 to 175 ms at two million. One machine that loses half its cores has 1.7% of the viewers, and it was behind every finding that we read there.
+3. **A request's median is two to four times the limit, and its p99 at best 4.6 times.** Nearly all of it is before delivery. A store takes 26 ms at the median for synthetic sites in calm, at a round trip of 10, and 34 to 50 in a burst, when sites ease off to spare the tunnel.
+4. **A cut of every link** takes 55 ms at the median, since a machine plans 50 sites, and then sends 3,000 records of 3 kB by TCP.
+5. **An operator's cut waits for an election** when its controller fails at that moment, which takes 40 to 220 ms at the median. A restarted controller is handed no shard for 20 s, so the next fault finds one leader with all of them.
+6. **At five million, the first audience still has late raises,** while cold controllers change leaders.
+
+Not tried: a real loss of power, a partition of a region, 5% loss at full size, a restart of the whole fleet at the peak, a restore at full size, `lost-agents`, and homes with several screens at full size.
