@@ -173,9 +173,12 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         }
     }
 
-    /** Whether its datagrams are late only because everything is. */
+    /** Whether its datagrams are late only because everything is. {@link DatagramDoubt} allows for a shorter queue by itself. */
     private boolean isOnlySwamped(long nowMs) {
-        return echoes.queueing.isSwamped(nowMs) && path.hasKeys() && !path.isBlocked();
+        return echoes.queueing.isSwamped(nowMs)
+                && echoes.roundTrips().newestMs() > DatagramDoubt.LONGEST_USUAL_WAIT_MS
+                && path.hasKeys()
+                && !path.isBlocked();
     }
 
     void onDatagram(byte[] data, int length) {

@@ -17,7 +17,7 @@ final class DatagramDoubt {
      */
     private static final long DOUBT_MS = 100;
 
-    private static final long LONGEST_USUAL_WAIT_MS = 1_000;
+    static final long LONGEST_USUAL_WAIT_MS = 1_000;
 
     /** A path that alone has brought nothing for so long is blocked. */
     private static final long BLOCKED_ALONE_MS = 1_500;

@@ -91,6 +91,20 @@ class SparedLeaderTest {
                 .isLessThanOrEqualTo(2 * counts.count("relayed appends"));
     }
 
+    @Test
+    void theyStillBeginIfDatagramsAreBlockedBehindALongerPath() {
+        play(FLEET + "zaps_per_hour: 1800", 16_000, 19_000, (leader, agent) -> {
+            world.machines().stream()
+                    .filter(SparedLeaderTest::isController)
+                    .forEach(controller -> world.network().setRoundTrip(controller, agent, Duration.ofMillis(400)));
+            world.after(
+                    Duration.ofSeconds(4),
+                    () -> world.network().setSealedFaults(new DatagramFaults(1, 0, 0, Duration.ZERO)));
+        });
+
+        assertThat(counts.count("copied appends")).isPositive();
+    }
+
     private void play(String scenario, long fromMs, long untilMs, BiConsumer<Machine, Machine> trouble) {
         Simulation simulation = new Simulation(Plot.of(1, scenario), HistoryStore.inMemory());
         world = simulation.world();
