@@ -22,7 +22,6 @@ final class AgentFeeds {
     static final long RELAY_MS = 3 * SiteProtocol.IDLE_SUMMARY_MS / 2;
 
     private static final int MAX_LINKS = 16;
-    private static final long NONE = Long.MIN_VALUE;
 
     /** A grant with a ledger is repeated no faster than a link of 8 Mbit/s carries it. */
     private static final int GRANT_BYTES_PER_MS = 1_000;
@@ -35,10 +34,6 @@ final class AgentFeeds {
         long claimClockId;
 
         long relayUntilMs = Long.MIN_VALUE;
-
-        /** When it sent the newest append that we relay, until we have sent that one's receipt or a later one. */
-        long relayedSentMs = NONE;
-
         long grantAgainMs = Long.MIN_VALUE;
         long sentEntry;
         long sentRevision;
@@ -97,10 +92,6 @@ final class AgentFeeds {
         agent.lacksGrant &= !(message.hasSummary() && message.getClockId() == agent.claimClockId);
         if (message.getRelay()) {
             agent.relayUntilMs = host.nowMs() + RELAY_MS;
-            if (message.hasAppend()) {
-                agent.relayedSentMs =
-                        Math.max(agent.relayedSentMs, message.getAppend().getSentMs());
-            }
         }
         if (message.hasKeyNote() && owns(agent)) {
             keyNotes.take(message.getKeyNote(), log.keeper().granted().getEpoch());
@@ -168,13 +159,10 @@ final class AgentFeeds {
         return false;
     }
 
-    /** In a failover every site tries the followers, so each sends only the receipts that it has been asked for. */
     void send(SiteReceipt receipt) {
         for (Agent agent : agents) {
-            boolean isAskedFor = host.isLeading() || agent.relayedSentMs != NONE;
-            if (agent.clockId == receipt.getAsker() && looksToUs(agent) && isAskedFor) {
+            if (agent.clockId == receipt.getAsker() && looksToUs(agent)) {
                 host.outbox().post(agent.link, toSite().setReceipt(receipt));
-                agent.relayedSentMs = receipt.getSentMs() < agent.relayedSentMs ? agent.relayedSentMs : NONE;
             }
         }
     }

@@ -10,9 +10,7 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.protocol.site.AgentFrame;
-import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
-import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork.DatagramFaults;
 import tv.tiercast.simulator.World;
@@ -83,15 +81,6 @@ class SparedLeaderTest {
     }
 
     @Test
-    void aFollowerSendsOnlyTheReceiptsThatItHasBeenAskedFor() {
-        play(FAILOVER, 5_000, 16_000, (leader, agent) -> {});
-
-        assertThat(counts.count("relayed appends")).isPositive();
-        assertThat(counts.count("receipts") - counts.count("appends"))
-                .isLessThanOrEqualTo(2 * counts.count("relayed appends"));
-    }
-
-    @Test
     void theyStillBeginIfDatagramsAreBlockedBehindALongerPath() {
         play(FLEET + "zaps_per_hour: 1800", 16_000, 19_000, (leader, agent) -> {
             world.machines().stream()
@@ -139,10 +128,6 @@ class SparedLeaderTest {
                         counts.add("relayed appends", message.hasAppend() && message.getRelay() ? 1 : 0);
                     }
                 }
-            } else if (counting && !onLink && isController(from) && isAgent(to)) {
-                ControllerFrame.parseFrom(frame).getMessagesList().stream()
-                        .filter(ToSite::hasReceipt)
-                        .forEach(each -> counts.add("receipts"));
             }
         } catch (InvalidProtocolBufferException e) {
             throw new AssertionError(e);
