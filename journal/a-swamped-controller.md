@@ -52,3 +52,5 @@ With 420 ms of queue on a site's own line, all three controllers passed for swam
 
 A swamped controller was also dialled only once in 15 s. Behind 300 ms of queue on a site's own line, one second of failed dials then cut that site off for 17 s. The rule is gone, since few links are replaced in a swamp any more, and a caller's patience doubles anyway.
 [The tester](testers/swamped-controllers.md) found all three before they were released.
+
+A second tester blocked UDP behind a path that had grown by 300 ms. The late answers on the link kept the controller swamped, which forbade copies, so the site stayed cut off for all 36 s that were watched. Copies are now held back only behind a round trip of over a second. Above that, blocked datagrams are still noticed only after about a minute, by reading.

@@ -22,7 +22,7 @@ The higher figures for links are of a leader that was 24 s old and short of CPU.
 | A site asks when its newest proof is 200 ms old, and a queue ages every proof. Standbys stop resting after a stall too. | While the leader's answers take 20 ms over their shortest time, a follower that has no queue is asked. Any replica's answer is a lease. | The leader gets 22 questions in place of 68, and the total stays. |
 | An unread question on a link counted as a lag, which drew the next question. | One is under way at a time, unless a backlog is coming. | 12 in place of 24 |
 | A revision was confirmed by datagram even when the question behind it took the link. Nothing answered that datagram, so the path to each follower seemed blocked from the first idle question on. A failover then copied its posts to the links, and a late leader made all paths late at once. | The confirmation goes the question's way. | No copies in place of 25 |
-| A follower that had been asked to relay once sent all the site's receipts for 3 s. In a failover every site asks, so receipts doubled or tripled, and the cold controller sent its share. | It sends those that it has been asked for. | 2 spare receipts in place of 92 |
+| A follower that had been asked to relay once sent all the site's receipts for 3 s. In a failover every site asks, so receipts doubled or tripled, and the cold controller sent its share. | As before. Sending only those that it is asked for was [taken out again](#what-was-not-done-and-wrong-guesses). | 2 spare receipts in place of 92 |
 | Once copies had begun, any frame on the link counted as having beaten a datagram, and behind a long round trip some datagram is always overdue. So the copies never ended. A cold start of 6,000 synthetic sites on three controllers showed that. | The link must echo a later time than the datagram's, and a datagram that it has not beaten ends the doubt. | No copied appends in place of 58, 5 s after a loss |
 
 The third was found by chance. `BlockedDatagramsTest` had one copy in two seeds of eight, and the other changes made its pinned seed one of those.
@@ -43,6 +43,7 @@ The same three were timed on real processes, with 3,000 synthetic sites and thei
 
 ## What was not done, and wrong guesses
 
+- **Fewer receipts from followers are only [a patch](unlanded/receipts-when-asked.patch),** though the figures above and the last runs at full size had them. One case of `OverloadedControllersTest` stores in over 3 s while leaders change. It had a late raise in 0 of 6 seeds before all these changes, 3 with them, 1 without this one, and 2 without the first. Those are too few to name a cause, and none is traced. That case's pinned seed fails with this change and passes without it, so it still passes by its seed. Another case once lowered a viewer past an open group on a build in between, which is not traced either.
 - **I expected to give a restarted controller its shards sooner than after 20 s.** But for 30 s its compilers take over a core, and until 20 s its handshakes and links another. It has no idle core before then, and a leader of 24 s made the run's worst seconds.
 - Holding a restarted controller's handshakes while a peer is down was not built. Its shards ran for 0.2 cores each and waited for 0.7, which is a matter of priorities.
 - I took the copy in `BlockedDatagramsTest` for the rule by which every third repeat takes the link, and removed that. The copy stayed, so the rule is back.

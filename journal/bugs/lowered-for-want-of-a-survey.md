@@ -51,7 +51,7 @@ A request marks its own seat, so that one is now passed by. `ClaimsTest` has the
 ## A budget that cut nothing let a lowering through
 
 One case of `OverloadedControllersTest` had passed only by its seed. A record that has a budget skipped all of the above, since a cut must not wait. So any new revision, even a withdrawal, carried along the joins and raises that were waiting, and with them the lowering.
-A budget that the table already fits is now planned alone. A real cut behind a slow log can still lower a viewer past an open group.
+A budget that the table already fits is now planned alone. A real cut behind a slow log can still lower a viewer past an open group. Only that seed showed the mend; the case in `OwedRidesTest` passes without it.
 
 ## A new owner passed for a slow one
 
