@@ -24,7 +24,7 @@ Each excuse now holds only for those behind its link. `OtherBranchesTest` has a 
 
 `ChainJudge` no longer lets a cut add to a link past the reading that its agent had. It still lets one be stored above a declaration, for the reason below.
 
-I expected the stricter rules to find new bugs. **They found none**: the four findings in their first 400 seeds were all of rules that had not changed.
+I expected the stricter rules to find new bugs. **At first they found none**: the four findings in their first 400 seeds were all of rules that had not changed.
 
 ## The findings
 
@@ -53,6 +53,7 @@ So the checker has two new allowances, which a second reader has passed. Neither
 | 7301-7699 and 10001-10400 | The first mends | None |
 | 11001-11400 | The same | 11168, 11368 and 11373 |
 | 12001-12560 | Their mends | 12307, and 12029 |
+| About 130 from 14001 | All mends | 14073 and 14085, in which a lower priority gets room that had come free for a refused request. They are not traced. That rule of the checker is one of the stricter ones. |
 
 Seed 12029 breaks `fresh`, and is not mended. By reading it is the checker's mistake, and needs no tree. A site lost its table and both agents 1 ms after an early cut, so it lost that cut, which is allowed. The checker then first saw the opening as a net effect, and took the stored tier for a raise.
 Seed 6333, whose controllers stored nothing for 9 s, has another history by now and passes, so that issue has no test.
