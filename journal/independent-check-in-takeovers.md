@@ -15,4 +15,4 @@ The last one came from the third departure. It did not ask anew after `AGENT_CHA
 **A wrong guess.** I first blamed the forwarder's patience of 1.7 s with an owner that has lately stalled, and meant to shorten it. The record showed the standby answering 40 ms after that, so it stays.
 
 **What is left.** `standbys` still had 18 late first answers, after about 4 s. The two that I traced came from viewers that never check in, whose owner and forwarder were killed 20 ms apart.
-A killed JVM keeps its sockets for [a tenth of a second](bugs/stop-leaves-unadopted-nodes.md), so the forwarder probably died before it could tell the standby. The manual gives such a takeover 3 to 5 s, and such a client no stand-in. The check allows for neither here, and we have not loosened it.
+A killed JVM keeps its sockets for [a tenth of a second](bugs/stop-leaves-unadopted-nodes.md), so the forwarder probably died before it could tell the standby. The manual gives such a takeover 3 to 5 s, and such a client no stand-in. The check allows for neither here, and we have not loosened it. [The product is quicker now](two-nodes-of-a-site.md).

@@ -42,6 +42,17 @@ class OwnerSuccessionTest {
     }
 
     @Test
+    void norDoesItWaitForASecondThatDiedAsItWasGrantedTheSite() {
+        rig.startStandby("third", THIRD);
+        rig.run(5_000);
+        rig.agent.kill();
+        rig.await("the grant", 200, () -> rig.controllers.grantees.contains(SECOND.toString()));
+        second.kill();
+
+        rig.await("the next grant", 300, () -> rig.controllers.grantees.contains(THIRD.toString()));
+    }
+
+    @Test
     void aViewerFindsAnAgentThatReturnsAfterTheOnesThatItWasLastToldOf() {
         Machine third = rig.startStandby("third", THIRD);
         rig.run(3_000);

@@ -464,13 +464,14 @@ final class ScriptedControllers {
     boolean mayReplace(Owner owner, Attach attach) {
         firstBidMs = firstBidMs <= ownerHeardMs || loop.nowMs() - bidMs > 2_500 ? loop.nowMs() : firstBidMs;
         bidMs = loop.nowMs();
-        boolean bidBefore = bidMs - firstBidMs >= 1_000;
+        boolean hungUp = ownersLink != null && !replicaOf.containsKey(ownersLink);
+        boolean bidBefore = bidMs - firstBidMs >= (hungUp ? 350 : 1_000);
         boolean isWellElsewhere =
                 attach.getNeverMet() && !summary.getForwarderDown() && loop.nowMs() - ownerHeardMs <= 1_500;
         return grantsClaims
                 && (!attach.getStandby()
                         || (attach.getFailedEpoch() >= owner.getEpoch() && !isWellElsewhere)
-                        || (loop.nowMs() - ownerHeardMs >= 3_000 && bidBefore));
+                        || (loop.nowMs() - ownerHeardMs >= (hungUp ? 600 : 3_000) && bidBefore));
     }
 
     Owner.Builder successorOf(Owner owner, FromSite claim) {

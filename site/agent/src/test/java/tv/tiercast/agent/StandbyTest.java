@@ -164,6 +164,20 @@ class StandbyTest {
     }
 
     @Test
+    void aClientThatNeverChecksInIsCalledSoonThoughTheOwnerDiedWithTheForwarder() {
+        Player plain = rig.player(2);
+        plain.checksIn = false;
+        plain.tune(5);
+        rig.run(5_000);
+
+        rig.forwarder.kill();
+        rig.agent.kill();
+        plain.ask(6);
+
+        rig.await("the call", 1_300, () -> plain.agent.getPort() == STANDBY.port());
+    }
+
+    @Test
     void aReturningAgentStandsByAndTakesOverInItsTurn() {
         rig.run(3_000);
         rig.agent.restart();
@@ -388,6 +402,23 @@ class StandbyTest {
         Player newcomer = rig.player(2);
         newcomer.others = List.of(STANDBY.resolve());
         assertThat(newcomer.tune(5).getReason()).isEqualTo(Reason.CUT_OFF);
+    }
+
+    @Test
+    void andGoesOnAnsweringWhileTheRestartedForwarderWaitsForTheOwner() {
+        rig.run(3_000);
+        cutOffBoth();
+        rig.run(3_000);
+        rig.forwarder.kill();
+        rig.agent.kill();
+        rig.run(3_000);
+        rig.forwarder.restart();
+        rig.run(400);
+        viewer.answers.clear();
+
+        viewer.ask(6);
+
+        rig.await("an answer", 1_000, () -> !viewer.answers.isEmpty());
     }
 
     @Test

@@ -73,6 +73,11 @@ final class OwnerContact {
         return link != null && link.isLinked();
     }
 
+    /** Whether it had a link to this replica, which has closed. That of a paused owner stays open. */
+    boolean hasHungUp() {
+        return way != null && !isLinked();
+    }
+
     private long lastHeardMs() {
         long directMs = directSilenceMs();
         return directMs == Long.MAX_VALUE ? heardMs : Math.max(heardMs, host.nowMs() - directMs);

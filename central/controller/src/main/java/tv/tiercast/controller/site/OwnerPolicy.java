@@ -18,6 +18,11 @@ final class OwnerPolicy {
 
     private static final long STANDBY_SILENCE_MS = 2 * SILENCE_MS;
     private static final long WITNESSED_FOR_MS = 1000;
+
+    /** The same two once the owner's link has closed. One that lives goes on asking in datagrams, three times as often. */
+    private static final long HUNG_UP_SILENCE_MS = 600;
+
+    private static final long HUNG_UP_WITNESSED_MS = 350;
     private static final long LONGEST_BID_GAP_MS = 2_500;
     private static final int MAX_ADDRESS_CHARS = 300;
 
@@ -56,8 +61,9 @@ final class OwnerPolicy {
     }
 
     /** Whether the claimant may have the site now. Each call also counts as a sign that a rival can reach us. */
-    boolean allows(Attach attach, Owner present, long ownerSilentMs, boolean ownerHasForwarder) {
-        return isVacantFor(attach, present, ownerSilentMs, ownerHasForwarder) || isWitnessed(ownerSilentMs);
+    boolean allows(Attach attach, Owner present, OwnerContact owner) {
+        long silentMs = owner.listenedInVainMs();
+        return isVacantFor(attach, present, silentMs, owner.hasForwarder()) || isWitnessed(silentMs, owner.hasHungUp());
     }
 
     private static boolean isVacantFor(Attach attach, Owner present, long ownerSilentMs, boolean ownerHasForwarder) {
@@ -105,13 +111,14 @@ final class OwnerPolicy {
      * Whether the owner has long been silent, for some of that time while its rivals got through. After our own pause, or a
      * cut-off of the whole site, a rival's old claim may simply be the first message that we read.
      */
-    private boolean isWitnessed(long ownerSilentMs) {
+    private boolean isWitnessed(long ownerSilentMs, boolean hungUp) {
         long nowMs = host.nowMs();
         if (nowMs - firstBidMs > ownerSilentMs || nowMs - lastBidMs > LONGEST_BID_GAP_MS) {
             firstBidMs = nowMs;
         }
         lastBidMs = nowMs;
-        return ownerSilentMs >= STANDBY_SILENCE_MS && nowMs - firstBidMs >= WITNESSED_FOR_MS;
+        return ownerSilentMs >= (hungUp ? HUNG_UP_SILENCE_MS : STANDBY_SILENCE_MS)
+                && nowMs - firstBidMs >= (hungUp ? HUNG_UP_WITNESSED_MS : WITNESSED_FOR_MS);
     }
 
     /** A lone agent that moves keeps its certificate, and one that is renewed keeps its address. */

@@ -1,6 +1,8 @@
 package tv.tiercast.agent.site;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.link.Hearing;
 import tv.tiercast.agent.link.ShardRoute;
@@ -32,6 +34,9 @@ final class OwnerFailureDetector implements AgentAddresses {
     /** The same if our own links have been losing segments too. */
     private static final long SHARED_LOSS_MS = 3_000;
 
+    /** The controllers let go of an owner that died with the forwarder well within this time. */
+    private static final long JUST_LOST_MS = 2_000;
+
     private static final long NEVER = Long.MAX_VALUE / 2;
 
     private final int site;
@@ -39,6 +44,8 @@ final class OwnerFailureDetector implements AgentAddresses {
     private final LaneServices lane;
     private final SiteFailure failure;
     private final Hearing hearing = new Hearing();
+    /** When agents that were alive on the roster have lately left it, by their viewer addresses. */
+    private final Map<String, Long> leftMs = new HashMap<>(0);
     // Null while the forwarder is out of reach.
     private @Nullable AgentRoster roster;
     private @Nullable Colleagues colleagues;
@@ -59,6 +66,8 @@ final class OwnerFailureDetector implements AgentAddresses {
     private long aliveSinceMs = NEVER;
     private long complaintMs = NEVER;
     private long answeredMs;
+    /** When the link to the forwarder last closed while that showed a living owner. */
+    private long linkLostMs = -NEVER;
 
     OwnerFailureDetector(int site, SiteOwnership ownership, LaneServices lane, SiteFailure failure) {
         this.site = site;
@@ -69,6 +78,7 @@ final class OwnerFailureDetector implements AgentAddresses {
 
     /** Null when the link to the forwarder opens or closes. */
     void onRoster(@Nullable AgentRoster newest, long nowMs) {
+        linkLostMs = newest == null && ownerIsAlive() ? nowMs : linkLostMs;
         if (roster == null || newest == null) {
             attendance = null;
             ownerSeen = false;
@@ -87,9 +97,13 @@ final class OwnerFailureDetector implements AgentAddresses {
             ownerGone = false;
             ownerElsewhere = false;
         }
+        Colleagues before = colleagues;
         colleagues = roster == null ? null : Colleagues.of(roster, lane.id(), epoch);
+        noteWhoLeft(before, nowMs);
+        Owner known = ownership.other();
         Attendance owner = colleagues == null ? null : colleagues.owner();
-        ownerSeen |= owner != null;
+        // One that failed as it was granted the site has never shown its epoch there.
+        ownerSeen |= owner != null || (known.getEpoch() == epoch && leftMs.containsKey(known.getViewerAddress()));
         ownerElsewhere &= !ownerSeen;
         passedOverMs = passedOver ? nowMs : passedOverMs;
         if (colleagues != null) {
@@ -101,7 +115,6 @@ final class OwnerFailureDetector implements AgentAddresses {
         boolean alive = colleagues != null && colleagues.isAlive(lane.id());
         aliveSinceMs = alive ? Math.min(aliveSinceMs, nowMs) : NEVER;
         toUs = ownership.owned() ? redirect(lane.viewerAddress(), ownership.epoch()) : null;
-        Owner known = ownership.other();
         toOwner = owner != null
                 ? redirect(owner.getViewerAddress(), owner.getEpoch())
                 : (ownerElsewhere || (colleagues == null && !ownerGone)) && known.getEpoch() != 0
@@ -112,6 +125,20 @@ final class OwnerFailureDetector implements AgentAddresses {
         }
         listeners = colleagues == null || !ownership.owned() ? 0 : colleagues.fingerprintWithout(lane.id());
         standby = colleagues == null ? null : colleagues.notice(lane.id());
+    }
+
+    private void noteWhoLeft(@Nullable Colleagues before, long nowMs) {
+        Colleagues present = colleagues;
+        if (before == null || present == null) {
+            leftMs.clear();
+            return;
+        }
+        leftMs.entrySet().removeIf(left -> nowMs - left.getValue() >= NEW_OWNER_MS || present.anyAt(left.getKey()));
+        for (Attendance agent : before.alive()) {
+            if (!present.anyAt(agent.getViewerAddress())) {
+                leftMs.put(agent.getViewerAddress(), nowMs);
+            }
+        }
     }
 
     /** @param handedBack the forwarder has all that this agent has seen delivered */
@@ -266,6 +293,11 @@ final class OwnerFailureDetector implements AgentAddresses {
                 || (owner.getUnheard() && hearing.heardForMs() >= SERVED_MS);
     }
 
+    /** Whether we are next in line, and the forwarder may just have died before it could say that the owner had. */
+    boolean hasJustLostForwarder(long nowMs) {
+        return nowMs - linkLostMs < JUST_LOST_MS && !ownership.owned() && !passedOver && !ownerIsAlive();
+    }
+
     /** Whether this agent's links to the controllers have lately shown a fault that the owner may share. */
     boolean haveOwnLinksStalled() {
         return hearing.unstalledForMs() < SERVED_MS;
@@ -356,9 +388,12 @@ final class OwnerFailureDetector implements AgentAddresses {
 
     @Override
     public boolean isBlind() {
-        return !ownership.owned()
-                && !passedOver
-                && (colleagues == null || hearing.missesForwarder() || (ownerElsewhere && isCutOff()));
+        return !ownership.owned() && !passedOver && (lacksForwarder() || (!ownerSeen && isCutOff()));
+    }
+
+    @Override
+    public boolean lacksForwarder() {
+        return colleagues == null || hearing.missesForwarder();
     }
 
     @Override

@@ -11,7 +11,7 @@ final class OwnershipClaimer {
     private static final long EAGER_EVERY_MS = 50;
     private static final long EAGER_FOR_MS = 200;
     static final long CLAIM_EVERY_MS = 200;
-    /** Such a claim is granted only if the controllers have not heard the owner for 3 s. */
+    /** Such a claim is granted only if the controllers have not heard the owner for 3 s, or its link has closed. */
     private static final long ASK_EVERY_MS = 2_000;
 
     private static final long LEAVE_VACANT_MS = 15_000;
@@ -81,6 +81,9 @@ final class OwnershipClaimer {
         }
         if (ownerDetector.lacksAnswerSinceComplaint()) {
             return EAGER_EVERY_MS;
+        }
+        if (ownerDetector.hasJustLostForwarder(nowMs)) {
+            return CLAIM_EVERY_MS;
         }
         return ownerDetector.mayDoubtOwner() ? ASK_EVERY_MS : NEVER;
     }

@@ -137,7 +137,9 @@ final class StewardsWorld implements SiteWorld {
         if (site.ownership.owned()) {
             return tableRead ? OwnershipClaimer.CLAIM_EVERY_MS : Long.MAX_VALUE;
         }
-        return tableRead || site.lacksForwarder(nowMs()) ? site.claimEveryMs(nowMs()) : Long.MAX_VALUE;
+        boolean awaitsTable =
+                !tableRead && !site.lacksForwarder(nowMs()) && !site.ownerDetector.hasJustLostForwarder(nowMs());
+        return awaitsTable ? Long.MAX_VALUE : site.claimEveryMs(nowMs());
     }
 
     @Override

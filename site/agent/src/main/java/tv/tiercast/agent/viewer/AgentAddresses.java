@@ -30,6 +30,9 @@ public interface AgentAddresses {
     /** Whether we are next in line, but no forwarder would tell us if the owner failed. */
     boolean isBlind();
 
+    /** Whether the forwarder is out of reach, or silent. */
+    boolean lacksForwarder();
+
     /** Whether we hear no controller, or none hears us. */
     boolean isCutOff();
 

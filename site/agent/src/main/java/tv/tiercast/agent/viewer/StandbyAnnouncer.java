@@ -96,7 +96,7 @@ final class StandbyAnnouncer {
         lastMoves.forEach(move -> announcer.oweStill(move.session));
         lastMoves.clear();
         begin(nowMs + AFTER_TAKEOVER_MS);
-        openedByMs = dueMs + FOR_OPENING_MS;
+        openedByMs = dueMs + (agents.lacksForwarder() ? 0 : FOR_OPENING_MS);
     }
 
     /** In place of an owner that stands still: tells once those that were moved just now. They confirm to the owner. */
