@@ -12,10 +12,18 @@
 
 ## What we chose
 
-Silence cannot tell a dead owner from a paused one, but a closed link can. The leader now gives a site away after 0.6 s of silence if the owner's link to it has closed. An owner whose links were only reset goes on asking in datagrams, and keeps its site.
+Silence cannot tell a dead owner from a paused one, but a closed link can. The leader now gives a site away after 1 s of silence if the owner's link to it has closed, and nobody has heard the owner since. An owner whose links were only reset goes on asking in datagrams, and keeps its site.
 The standby claims every 200 ms for 2 s after its own link to the forwarder has closed, and calls its viewers without waiting for an opening that cannot come. The rule that protects the owner is the controllers', so the protocol has no new field.
 
 My first version took 2.2 s in the agent's test. A standby without a table did not claim at all for 1.5 s, until it took the forwarder for down.
+
+**The attack.** Another model attacked a version that needed only a closed link and 0.6 s. On real processes the grant came after 1.1 s, from 3.9. But it found three needless takeovers, and none without the change.
+
+| Faults | Takeovers | Change |
+|---|---|---|
+| The owner has long had no link to the leader, at a round trip of 0.4 or 0.8 s, and the forwarder restarts | 2 of 2 | The link must have closed after the owner's last word. |
+| The forwarder is killed, and the site's uplink is out for about a second, with its links closed | 2 of 5 | The silence is 1 s, which is an owner's longest pause between questions. The standby wins the time back by calling its viewers at once. |
+| The standby's link to the forwarder closes just as the owner's uplink does that | 2 of 2 | The same. With a longer outage it looks like the two deaths to every node that is left. The owner then takes the site back, and requests were admitted about 0.5 s later. |
 
 **What is left.** A machine that loses power closes no link. If it held both the owner and the forwarder, the takeover takes 2 to 5 s, as the manual says. Clients that check in are answered `pending` meanwhile.
 

@@ -465,13 +465,13 @@ final class ScriptedControllers {
         firstBidMs = firstBidMs <= ownerHeardMs || loop.nowMs() - bidMs > 2_500 ? loop.nowMs() : firstBidMs;
         bidMs = loop.nowMs();
         boolean hungUp = ownersLink != null && !replicaOf.containsKey(ownersLink);
-        boolean bidBefore = bidMs - firstBidMs >= (hungUp ? 350 : 1_000);
+        boolean bidBefore = bidMs - firstBidMs >= (hungUp ? 750 : 1_000);
         boolean isWellElsewhere =
                 attach.getNeverMet() && !summary.getForwarderDown() && loop.nowMs() - ownerHeardMs <= 1_500;
         return grantsClaims
                 && (!attach.getStandby()
                         || (attach.getFailedEpoch() >= owner.getEpoch() && !isWellElsewhere)
-                        || (loop.nowMs() - ownerHeardMs >= (hungUp ? 600 : 3_000) && bidBefore));
+                        || (loop.nowMs() - ownerHeardMs >= (hungUp ? 1_000 : 3_000) && bidBefore));
     }
 
     Owner.Builder successorOf(Owner owner, FromSite claim) {

@@ -40,6 +40,7 @@ public final class AgentLink {
     private final SealDoubts doubts;
     private volatile boolean open = true;
     private volatile boolean linked = true;
+    private volatile long closedMs = Long.MIN_VALUE;
     private volatile long configVersion;
     private byte @Nullable [] refusal;
 
@@ -149,6 +150,11 @@ public final class AgentLink {
     /** Whether {@link #send} reaches it. */
     public boolean isLinked() {
         return open && linked;
+    }
+
+    /** Whether the link has closed, and no earlier than this. */
+    public boolean hasClosedSince(long sinceMs) {
+        return closedMs >= sinceMs;
     }
 
     /** Sends a frame that may be lost, repeated or overtaken: in a datagram if it can, or else on the link. */
@@ -276,6 +282,7 @@ public final class AgentLink {
     }
 
     void onClosed() {
+        closedMs = linked ? link.loop().nowMs() : closedMs;
         linked = false;
         if (!channel.hasAddress()) {
             open = false;

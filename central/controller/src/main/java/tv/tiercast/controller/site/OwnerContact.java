@@ -21,6 +21,9 @@ final class OwnerContact {
     /** Far longer than an election, in which any owner may take a relay. */
     private static final long LASTING_DETOUR_MS = 10_000;
 
+    /** What an agent said before its link closed may come this much later by another way. */
+    private static final long LAST_WORD_MS = 100;
+
     private final SiteHost host;
     private final ClockOffset offset = new ClockOffset(SLEPT_AFTER_MS);
     private final MissedCuts missedCuts = new MissedCuts();
@@ -73,9 +76,10 @@ final class OwnerContact {
         return link != null && link.isLinked();
     }
 
-    /** Whether it had a link to this replica, which has closed. That of a paused owner stays open. */
+    /** Whether its link to this replica has closed, and nobody has heard it since. That of a paused owner stays open. */
     boolean hasHungUp() {
-        return way != null && !isLinked();
+        AgentLink link = way == null ? null : way.link();
+        return link != null && link.hasClosedSince(lastHeardMs() - LAST_WORD_MS);
     }
 
     private long lastHeardMs() {

@@ -19,10 +19,10 @@ final class OwnerPolicy {
     private static final long STANDBY_SILENCE_MS = 2 * SILENCE_MS;
     private static final long WITNESSED_FOR_MS = 1000;
 
-    /** The same two once the owner's link has closed. One that lives goes on asking in datagrams, three times as often. */
-    private static final long HUNG_UP_SILENCE_MS = 600;
+    /** The same two once the owner's link has closed. One that lives asks and dials again within a second. */
+    private static final long HUNG_UP_SILENCE_MS = 1_000;
 
-    private static final long HUNG_UP_WITNESSED_MS = 350;
+    private static final long HUNG_UP_WITNESSED_MS = 750;
     private static final long LONGEST_BID_GAP_MS = 2_500;
     private static final int MAX_ADDRESS_CHARS = 300;
 

@@ -95,8 +95,10 @@ final class StandbyAnnouncer {
         callWaiting(nowMs);
         lastMoves.forEach(move -> announcer.oweStill(move.session));
         lastMoves.clear();
-        begin(nowMs + AFTER_TAKEOVER_MS);
-        openedByMs = dueMs + (agents.lacksForwarder() ? 0 : FOR_OPENING_MS);
+        // Without a forwarder there are no moves and no opening to wait for.
+        boolean mayOpen = !agents.lacksForwarder();
+        begin(mayOpen ? nowMs + AFTER_TAKEOVER_MS : nowMs);
+        openedByMs = mayOpen ? dueMs + FOR_OPENING_MS : dueMs;
     }
 
     /** In place of an owner that stands still: tells once those that were moved just now. They confirm to the owner. */

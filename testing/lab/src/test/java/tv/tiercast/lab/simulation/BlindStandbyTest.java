@@ -34,7 +34,7 @@ class BlindStandbyTest {
             kill(machine("agent-0"));
         });
 
-        assertThat(takenOverMs).isLessThan(1_000);
+        assertThat(takenOverMs).isLessThan(1_300);
     }
 
     @Test
@@ -53,6 +53,22 @@ class BlindStandbyTest {
         play(1, forwarder -> {
             kill(forwarder);
             world.machines().forEach(other -> world.network().resetLinks(machine("agent-0"), other));
+        });
+
+        assertThat(takenOverMs).isEqualTo(NEVER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void itLeavesTheSiteToAnOwnerThatHasLongDoneWithoutOneController(int controller) {
+        play(1, forwarder -> {
+            Machine lost = machine("controller-" + controller);
+            world.network().resetLinks(machine("agent-0"), lost);
+            world.network().partition(machine("agent-0"), lost);
+            world.after(Duration.ofSeconds(3), () -> kill(forwarder));
+            world.after(Duration.ofSeconds(3), machine("agent-0")::pause);
+            world.after(Duration.ofMillis(4_800), machine("agent-0")::resume);
+            world.after(Duration.ofSeconds(6), world.network()::healAll);
         });
 
         assertThat(takenOverMs).isEqualTo(NEVER);
