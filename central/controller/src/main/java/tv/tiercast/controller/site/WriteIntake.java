@@ -65,9 +65,7 @@ final class WriteIntake {
         policy.noteClaimant(attach, present);
         // An owner that 0.5.0 has named is refused here, so there is no silence to wait for.
         boolean inherited = log.hasInheritedOwner() && rival.equals(present);
-        if (!(inherited || policy.allows(attach, rival, owner))
-                || mustWait(attach, present)
-                || isLeftBehind(message)) {
+        if (!(inherited || policy.allows(attach, rival, owner)) || mustWait(attach, present) || isLeftBehind(message)) {
             agents.reply(origin, ToSite.newBuilder().setGranted(present));
             return message.getRelay();
         }

@@ -77,7 +77,8 @@ class BlindStandbyTest {
     private void play(long seed, Consumer<Machine> faultsOfForwarder) {
         Simulation simulation = new Simulation(Plot.of(seed, SCENARIO), HistoryStore.inMemory());
         world = simulation.world();
-        world.after(Duration.ofMillis(FAULT_MS - world.nowMs()), () -> faultsOfForwarder.accept(machine("forwarder-0")));
+        world.after(
+                Duration.ofMillis(FAULT_MS - world.nowMs()), () -> faultsOfForwarder.accept(machine("forwarder-0")));
         world.network().tapFrames((from, to, frame) -> {
             if (from.name().startsWith("controller") && to.name().startsWith("agent") && grantsTakeover(frame)) {
                 takenOverMs = Math.min(takenOverMs, world.nowMs() - FAULT_MS);
