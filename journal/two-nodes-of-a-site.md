@@ -23,7 +23,9 @@ My first version took 2.2 s in the agent's test. A standby without a table did n
 |---|---|---|
 | The owner has long had no link to the leader, at a round trip of 0.4 or 0.8 s, and the forwarder restarts | 2 of 2 | The link must have closed after the owner's last word. |
 | The forwarder is killed, and the site's uplink is out for about a second, with its links closed | 2 of 5 | The silence is 1 s, which is an owner's longest pause between questions. The standby wins the time back by calling its viewers at once. |
-| The standby's link to the forwarder closes just as the owner's uplink does that | 2 of 2 | The same. With a longer outage it looks like the two deaths to every node that is left. The owner then takes the site back, and requests were admitted about 0.5 s later. |
+| The standby's link to the forwarder closes just as the owner's uplink does that | 2 of 2 | None helps, since that looks like the two deaths to every node that is left. The owner takes the site back. No request was refused, and they were admitted after 1.8 s, from 1.1 to 1.4. That is the price. |
+
+With both changes, [the attacker's scripts](testers/quick-takeovers.md) had no takeover in 13 trials of the first two kinds, and the grant came after 1.5 s on three cores.
 
 **What is left.** A machine that loses power closes no link. If it held both the owner and the forwarder, the takeover takes 2 to 5 s, as the manual says. Clients that check in are answered `pending` meanwhile.
 
