@@ -22,6 +22,7 @@ import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.testing.OpenBug;
 
 class SiteFoldsTest {
     private final List<Runnable> stuck = new ArrayList<>();
@@ -90,6 +91,9 @@ class SiteFoldsTest {
                 keeper, SiteImage.newBuilder().setStories(cutShort).build());
 
         assertThat(damaged.tick(Runnable::run, 0, 1)).isNull();
+        OpenBug.breaks(
+                "A quiet site is folded only after five minutes or more, and only a fold finds a flaw.",
+                () -> assertThat(damaged.tick(Runnable::run, 60_000, 1)).isNotNull());
         assertThat(damaged.tick(Runnable::run, 400_000, 1)).isNotNull();
 
         assertThat(damaged.isFlawed()).isTrue();

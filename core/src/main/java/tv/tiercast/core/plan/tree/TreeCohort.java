@@ -35,6 +35,9 @@ final class TreeCohort {
     /** The best tier that it has had in this plan. It gets that back if it can, and no better one without an offer. */
     int entitled = Preference.PARKED;
 
+    /** The tiers that a trial of {@link TreeClaims} may give it. */
+    int awaited;
+
     /** Its last move was for max_groups. */
     boolean regrouped;
 
@@ -89,6 +92,11 @@ final class TreeCohort {
     /** 0 on the slate. */
     int kbps() {
         return tier == Preference.PARKED ? 0 : feed.channel.ladder.kbps(tier);
+    }
+
+    /** Whether it has been put above the tier that it is entitled to, so as to share a group. */
+    boolean isRiding() {
+        return entitled != Preference.PARKED && tier > entitled && stream == null;
     }
 
     boolean isMoved() {
