@@ -13,7 +13,7 @@
 ## What we chose
 
 Silence cannot tell a dead owner from a paused one, but a closed link can. The leader now gives a site away after 1 s of silence if the owner's link to it has closed, and nobody has heard the owner since. An owner whose links were only reset goes on asking in datagrams, and keeps its site.
-The standby claims every 200 ms for 2 s after its own link to the forwarder has closed, and calls its viewers without waiting for an opening that cannot come. The rule that protects the owner is the controllers', so the protocol has no new field.
+The standby claims every 200 ms for 2 s after its own link to the forwarder has closed, and calls its viewers without waiting for an opening that cannot come. Only such claims get the shorter wait. I first gave it to all, to save a field, and `SiteProtocolTest` objected.
 
 My first version took 2.2 s in the agent's test. A standby without a table did not claim at all for 1.5 s, until it took the forwarder for down.
 

@@ -464,7 +464,7 @@ final class ScriptedControllers {
     boolean mayReplace(Owner owner, Attach attach) {
         firstBidMs = firstBidMs <= ownerHeardMs || loop.nowMs() - bidMs > 2_500 ? loop.nowMs() : firstBidMs;
         bidMs = loop.nowMs();
-        boolean hungUp = ownersLink != null && !replicaOf.containsKey(ownersLink);
+        boolean hungUp = attach.getLostForwarder() && ownersLink != null && !replicaOf.containsKey(ownersLink);
         boolean bidBefore = bidMs - firstBidMs >= (hungUp ? 750 : 1_000);
         boolean isWellElsewhere =
                 attach.getNeverMet() && !summary.getForwarderDown() && loop.nowMs() - ownerHeardMs <= 1_500;

@@ -19,7 +19,7 @@ final class OwnerPolicy {
     private static final long STANDBY_SILENCE_MS = 2 * SILENCE_MS;
     private static final long WITNESSED_FOR_MS = 1000;
 
-    /** The same two once the owner's link has closed. One that lives asks and dials again within a second. */
+    /** The same two once the owner's link and the standby's to its forwarder have closed. A living owner asks each second. */
     private static final long HUNG_UP_SILENCE_MS = 1_000;
 
     private static final long HUNG_UP_WITNESSED_MS = 750;
@@ -63,7 +63,8 @@ final class OwnerPolicy {
     /** Whether the claimant may have the site now. Each call also counts as a sign that a rival can reach us. */
     boolean allows(Attach attach, Owner present, OwnerContact owner) {
         long silentMs = owner.listenedInVainMs();
-        return isVacantFor(attach, present, silentMs, owner.hasForwarder()) || isWitnessed(silentMs, owner.hasHungUp());
+        return isVacantFor(attach, present, silentMs, owner.hasForwarder())
+                || isWitnessed(silentMs, attach.getLostForwarder() && owner.hasHungUp());
     }
 
     private static boolean isVacantFor(Attach attach, Owner present, long ownerSilentMs, boolean ownerHasForwarder) {

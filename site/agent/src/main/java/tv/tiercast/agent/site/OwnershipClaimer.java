@@ -98,6 +98,8 @@ final class OwnershipClaimer {
                 .setStandby(!turnCame)
                 .addAllRevokedTokens(revokedTokens)
                 .setNeverMet(cause != null && ownerDetector.hasNeverMetOwner())
+                .setLostForwarder(
+                        ownerDetector.hasJustLostForwarder(lane.clock().nowMs()))
                 .setFailedEpoch(cause == null ? 0 : ownership.highestEpoch())
                 .build();
     }
