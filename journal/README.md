@@ -246,6 +246,7 @@ Read these first. They shaped the product most.
 - [checking-the-fallback](checking-the-fallback.md): How a lawful fallback is told from a broken promise, and the faults that this found.
 - [independent-check](independent-check.md): A second check was written from the manual alone.
 - [independent-check-in-takeovers](independent-check-in-takeovers.md): Its viewers departed from the protocol in three ways, which made takeovers look slow.
+- [checking-0.8.0](checking-0.8.0.md): What the independent check, the hard cases and fresh seeds showed last, and what they leave out.
 - [two-nodes-of-a-site](two-nodes-of-a-site.md): A closed link tells a dead owner from a paused one, and so quickens takeovers under two faults.
 - [outside-check-fallbacks](outside-check-fallbacks.md): That check plays fallbacks, overrides and restores too, and measures starvation.
 - [outside-check-of-failovers](outside-check-of-failovers.md): That check was extended to standbys, double faults and raises.
