@@ -19,7 +19,7 @@ Each part ran alone. The first run had the default options of the JVM. The other
 | `lone` | 453356 | The same | 6% | Passed |
 | `controllers` | 376042 | The same | 6% | Passed |
 | `standbys` | 97509 | `ca39e180d` with the mends after the attack | 59% | Spoiled |
-MORE
+
 No run broke a rule. The second spoiled one had stalls of 1.7 s with no fault, which we did not trace. Without any allowance, one of its 35,653 first answers took over 2 s, namely 2.10.
 
 ## The hard cases
@@ -30,7 +30,9 @@ They ran once each, on the build of the passed parts. Nine of the eleven in `har
 |---|---|
 | `herd-of-links.py` | Sites were served 7.9 s after their path returned, and 0.2 s after one controller's restart. After that of all three it took 40.7 s, against 30. Each controller's one core was full throughout, and 4,663 dials were accepted for 2,250 links. Those links take 0.7 of the core in calm. |
 | `starved-controllers-break-priority.py` | It had 343 findings of `priority`, of which those printed were late raises. It [once passed](storing-while-starved.md) with the shards in real time. |
-HARD
+
+With the shards in real time (`3ed6ba89b` and the mends), the herd was served after 32.0 s, in one run, and so still fails. CI showed the starved controllers' bug on such a build too. So real time alone no longer passes that script, and we have not found what would.
+
 ## Fresh seeds
 
 Of 10,000 seeds from 41000000 on `7e8d62fa4`, ten failed, all by [one bug](bugs/lowered-for-want-of-a-survey.md#the-same-for-a-claim). They pass with its mend. `--mix starved --seed 9200017`, which once had a late raise, passes on that build. Its history has changed since, so that proves no mend.
