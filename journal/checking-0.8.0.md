@@ -31,7 +31,7 @@ They ran once each, on the build of the passed parts. Nine of the eleven in `har
 | `herd-of-links.py` | Sites were served 7.9 s after their path returned, and 0.2 s after one controller's restart. After that of all three it took 40.7 s, against 30. Each controller's one core was full throughout, and 4,663 dials were accepted for 2,250 links. Those links take 0.7 of the core in calm. |
 | `starved-controllers-break-priority.py` | It had 343 findings of `priority`, of which those printed were late raises. It [once passed](storing-while-starved.md) with the shards in real time. |
 
-With the shards in real time (`3ed6ba89b` and the mends), the herd was served after 32.0 s, in one run, and so still fails. CI showed the starved controllers' bug on such a build too. So real time alone no longer passes that script, and we have not found what would.
+On `3ed6ba89b` with the mends, the herd was served after 32.0 s, in one run, and so still fails. CI showed the starved controllers' bug on a later build too. Controllers store in real time only on six cores or more, which those two runs did not give them. Real time on fewer cores is the one thing that has passed the starved script, and we did not try it again.
 
 ## Fresh seeds
 
