@@ -48,3 +48,5 @@ We were wrong about the first two. We blamed the loop's spin on a backlog of tas
 `EnrolmentIT`'s refusals as cut off did not come back, and remain untraced. Its certificates are so short that an agent replaces all its links at once, but that refuses nobody in `RenewedLinkTest`. A site does refuse, as it must, when all controllers are silent for 650 ms. That fits the one failure, whose controllers also lost touch with each other.
 
 With two copies on three cores, it also once raised the alarm `certificate`. The renewal came 4 s late, and the new link was not up 3 s after that, which is all that a life of 30 s leaves. That limit counts real time, and is unchanged. With three cores for one copy it passed five times of five, once beside a CPU hog.
+
+`RequestStormTest` is simulated, but an unrelated change of timing failed it. It counted the answers that had arrived when a critical viewer's did, and 129 others leave with that one, so the network's jitter chose between 425 and 526. The records were the same in both. It now counts those that arrived a millisecond or more earlier, against the same bound, and counts 958 if that viewer is made basic.

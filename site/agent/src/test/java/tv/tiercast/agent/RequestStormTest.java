@@ -73,8 +73,15 @@ class RequestStormTest extends SiteThatPlans {
         rig.run(2_300);
         controllers.settlesRequests = true;
 
-        assertThat(critical.outcome(1_100).getOutcome()).isEqualTo(ADMITTED);
-        assertThat(answered()).isLessThan(2 * 256);
+        // The answers of one install leave together, and reach their viewers in any order.
+        long answeredBefore = 0;
+        for (int ms = 0; ms < 1_100 && critical.session.busy(); ms++) {
+            answeredBefore = answered();
+            rig.run(1);
+        }
+        assertThat(critical.session.busy()).isFalse();
+        assertThat(critical.settled.getOutcome()).isEqualTo(ADMITTED);
+        assertThat(answeredBefore).isLessThan(2 * 256);
         rig.await("the other answers", 10_000, () -> answered() == crowd.size());
         assertThat(crowd).allMatch(player -> player.settled.getOutcome() == ADMITTED);
     }
