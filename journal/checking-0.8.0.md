@@ -19,12 +19,14 @@ Each part ran alone. The first run had the default options of the JVM. The other
 | `lone` | 453356 | The same | 6% | Passed |
 | `controllers` | 376042 | The same | 6% | Passed |
 | `standbys` | 97509 | `ca39e180d` with the mends after the attack | 59% | Spoiled |
+| `orders` | 766723 | `3ed6ba89b` with the mends as they landed | 21% | Passed |
 
-No run broke a rule. The second spoiled one had stalls of 1.7 s with no fault, which we did not trace. Without any allowance, one of its 35,653 first answers took over 2 s, namely 2.10.
+No run broke a rule. Judged together, the five that passed have enough cases of every rule, and all the hard cases. They are of two builds, so the whole check has not yet passed on one commit, and `standbys` has not passed on the mends as they landed.
+The second spoiled one had stalls of 1.7 s with no fault, which we did not trace. Without any allowance, one of its 35,653 first answers took over 2 s, namely 2.10.
 
 ## The hard cases
 
-They ran once each, on the build of the passed parts. Nine of the eleven in `hard-cases.txt` passed, and so did `told-raise-is-taken-back.py`. All set up as they stand.
+They ran once each, on the build of the first four parts that passed. Nine of the eleven in `hard-cases.txt` passed, and so did `told-raise-is-taken-back.py`. All set up as they stand.
 
 | Script | Result |
 |---|---|
