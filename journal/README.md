@@ -112,7 +112,7 @@ Read these first. They shaped the product most.
 - [patience-with-a-peer](patience-with-a-peer.md): Six rules turned load into changes of leader, and what replaced them.
 - [a-starved-voter](a-starved-voter.md): Five timers kept an election from ending when it needed a slow controller.
 - [copies-feed-an-overload](copies-feed-an-overload.md): Why a pause of one second slowed requests for five.
-- [a-swamped-controller](a-swamped-controller.md): A collapse after the loss of a data centre, what fed it, and why it is not mended.
+- [a-swamped-controller](a-swamped-controller.md): A collapse after the loss of a data centre, and what fed it.
 - [the-logs-links](the-logs-links.md): What kept that collapse going: BBR, and repeats that were passed on ahead of the log.
 - [real-time-for-the-log](real-time-for-the-log.md): Why a controller's shards run in real time, with five priorities tried within one run.
 - [a-cold-controller](a-cold-controller.md): A restarted controller leads nothing for 20 s, and why the goals for a failover are still missed.
@@ -246,6 +246,8 @@ Read these first. They shaped the product most.
 - [checking-the-fallback](checking-the-fallback.md): How a lawful fallback is told from a broken promise, and the faults that this found.
 - [independent-check](independent-check.md): A second check was written from the manual alone.
 - [independent-check-in-takeovers](independent-check-in-takeovers.md): Its viewers departed from the protocol in three ways, which made takeovers look slow.
+- [checking-0.8.0](checking-0.8.0.md): What the independent check, the hard cases and fresh seeds showed last, and what they leave out.
+- [two-nodes-of-a-site](two-nodes-of-a-site.md): A closed link tells a dead owner from a paused one, and so quickens takeovers under two faults.
 - [outside-check-fallbacks](outside-check-fallbacks.md): That check plays fallbacks, overrides and restores too, and measures starvation.
 - [outside-check-of-failovers](outside-check-of-failovers.md): That check was extended to standbys, double faults and raises.
 - [taking-back-excuses](taking-back-excuses.md): The checkers' false alarms, and which allowances went.

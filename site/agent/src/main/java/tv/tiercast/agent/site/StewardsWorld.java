@@ -137,7 +137,9 @@ final class StewardsWorld implements SiteWorld {
         if (site.ownership.owned()) {
             return tableRead ? OwnershipClaimer.CLAIM_EVERY_MS : Long.MAX_VALUE;
         }
-        return tableRead || site.lacksForwarder(nowMs()) ? site.claimEveryMs(nowMs()) : Long.MAX_VALUE;
+        boolean awaitsTable =
+                !tableRead && !site.lacksForwarder(nowMs()) && !site.ownerDetector.hasJustLostForwarder(nowMs());
+        return awaitsTable ? Long.MAX_VALUE : site.claimEveryMs(nowMs());
     }
 
     @Override
@@ -146,8 +148,8 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
-    public SecondLook lookAgain(long viewer) {
-        return records.inputs.lookAgain(viewer, nowMs());
+    public SecondLook lookAgain(long viewer, boolean hurried) {
+        return records.inputs.lookAgain(viewer, hurried, nowMs());
     }
 
     @Override
