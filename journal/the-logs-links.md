@@ -24,7 +24,7 @@ Each row is one run. In all four, hosts took 20 to 60% of one or both survivors'
 
 ## The decision
 
-- **A link between controllers uses Reno.** It gives way to loss, and not to a queue that others have made. Every Linux has it and lets any user choose it, which is not so for CUBIC. This alone ended the collapse.
+- **A link between controllers uses Reno.** It gives way to loss, and not to a queue that others have made. Every Linux has it and by default lets any user choose it, which is not so for CUBIC. Where that is refused, the link opens with a warning; [a tester](testers/links-between-controllers.md) found that at first it did not. This alone ended the collapse.
 - **A follower drops a large append that it would pass on while 256 KiB wait for the leader.** Its site repeats it. Claims, declarations and appends that fit a datagram always pass. The runs above dropped small ones too, but `BadSiteTest` then showed drops that one site's flood had caused, which could have hit its neighbours. The kernel keeps at most 128 KiB unsent, so that the backlog is where the follower can see it. This gained nothing that we could measure beside Reno. It is kept because it bounds what stands ahead of a vote on any path, whatever makes that slow.
 - The patient repeats are not kept. Whole repeats stayed at 5 MB a second after the pause, since a shard without a leader names no commit time to wait for.
 - A link of its own for passed-on appends was not built. It would have had the same bound, and a third more links.

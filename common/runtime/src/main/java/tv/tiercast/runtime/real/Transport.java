@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
@@ -29,11 +30,15 @@ import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.DatagramSieve;
 import tv.tiercast.runtime.Network;
 
 /** Netty's classes for this machine: epoll on Linux, which batches datagrams, and NIO elsewhere. */
 public final class Transport {
+    private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+
     static final boolean EPOLL = Epoll.isAvailable();
 
     /**
@@ -53,7 +58,7 @@ public final class Transport {
     /** With its headers, it fits the least MTU that IPv6 allows, and so any tunnel. */
     private static final int SMALL_SEGMENT_BYTES = 1_220;
 
-    /** Every Linux has it, and lets any user choose it. */
+    /** Every Linux has it, and by default lets any user choose it. */
     private static final String LOSS_BASED = "reno";
 
     static final RawUnixChannelOption CONGESTION_CONTROL =
@@ -70,9 +75,17 @@ public final class Transport {
      * journal/the-logs-links.md.
      */
     static void carryTheLog(Channel link) {
-        if (EPOLL) {
-            link.config().setOption(CONGESTION_CONTROL, ByteBuffer.wrap(LOSS_BASED.getBytes(US_ASCII)));
+        if (!EPOLL) {
+            return;
+        }
+        try {
             link.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MOST_UNSENT_BYTES);
+            link.config().setOption(CONGESTION_CONTROL, ByteBuffer.wrap(LOSS_BASED.getBytes(US_ASCII)));
+        } catch (ChannelException refused) {
+            LOG.warn(
+                    "The link with {} cannot use Reno, so it may stall under load: {}",
+                    link.remoteAddress(),
+                    refused.getMessage());
         }
     }
 
