@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
@@ -130,6 +131,20 @@ class OwedRidesTest {
         rider.reporting = true;
         rig.await("a report", 1_100, hasSentMore());
         rig.run(20);
+
+        newcomer.ask(6);
+
+        assertThat(newcomer.outcome(100).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_200, 1_600, 2_000})
+    void norAtAnOwnerThatIsOnlyNew(long afterMs) {
+        rider.bandwidthKbps = 7_000;
+        rig.agent.kill();
+        rig.agent.restart();
+        rig.await("the new owner", 5_000, () -> rig.controllers.ledger.owner().getEpoch() > 1);
+        rig.run(afterMs);
 
         newcomer.ask(6);
 

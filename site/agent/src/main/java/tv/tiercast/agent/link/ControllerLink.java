@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.SiteProtocol;
@@ -172,9 +173,12 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         }
     }
 
-    /** Whether its datagrams are late only because everything is. */
+    /** Whether its datagrams are late only because everything is. {@link DatagramDoubt} allows for a shorter queue by itself. */
     private boolean isOnlySwamped(long nowMs) {
-        return echoes.queueing.isSwamped(nowMs) && path.hasKeys() && !path.isBlocked();
+        return echoes.queueing.isSwamped(nowMs)
+                && echoes.roundTrips().newestMs() > DatagramDoubt.LONGEST_USUAL_WAIT_MS
+                && path.hasKeys()
+                && !path.isBlocked();
     }
 
     void onDatagram(byte[] data, int length) {
@@ -267,17 +271,19 @@ public final class ControllerLink extends BatchedLink<FromSite> {
 
     void ask(boolean onLink, long nowMs) {
         if (isReachable()) {
-            revisions.forEach((site, revision) -> post(
+            AgentFrame.Builder frame = AgentFrame.newBuilder()
+                    .setQuestion(Question.newBuilder()
+                            .setShards(controllers.shardBits())
+                            .setLacksLinks(controllers.lacksLinksFor(this, nowMs))
+                            .setHeardMs(echoes.controllerMs()));
+            // These get no answer of their own, so they go the question's way. A datagram alone would seem lost.
+            Consumer<FromSite> way =
+                    onLink ? had -> frame.setProtocol(SiteProtocol.VERSION).addMessages(had) : this::post;
+            revisions.forEach((site, revision) -> way.accept(
                     FromSite.newBuilder().setSite(site).setHadRevision(revision).build()));
             revisions.clear();
             flushPosts();
-            post(
-                    AgentFrame.newBuilder()
-                            .setQuestion(Question.newBuilder()
-                                    .setShards(controllers.shardBits())
-                                    .setLacksLinks(controllers.lacksLinksFor(this, nowMs))
-                                    .setHeardMs(echoes.controllerMs())),
-                    onLink);
+            post(frame, onLink);
             if (!onLink) {
                 echoes.onAsked(nowMs);
             }
@@ -380,7 +386,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     void read(byte[] bytes) throws InvalidProtocolBufferException {
         ControllerFrame frame = ControllerFrame.parseFrom(bytes);
         progress.onFrame();
-        path.onLinkSpoke();
+        path.onLinkSpoke(frame.getEcho().getAgentMs());
         // A presence comes before any record on a link, and only releases that are too old leave the time out.
         if (frame.hasPresence() && frame.getPresence().getWallMs() == 0) {
             refuse(Release.TOO_OLD);

@@ -275,8 +275,8 @@ public final class Audience {
     }
 
     /** Whether the site's reports as a whole are late, or wait to be read. */
-    public boolean lacksReports(long nowMs) {
-        return reception.lacksReports(nowMs);
+    public boolean lacksReports(long sinceMs, long nowMs) {
+        return reception.lacksReports(sinceMs, nowMs);
     }
 
     /** Unless the site is {@code slow}, no report is worth a wait, and a newcomer lacks reports for no fault of ours. */
