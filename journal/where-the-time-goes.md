@@ -442,7 +442,7 @@ The first four runs shared 60 site machines of four cores. Their builds had coun
 
 The findings that we read were all at the sites of one machine, which lost 44% of its cores during a start. In the third run its standby owned them, and dropped reports that the lab could not see. In the fourth its agent and forwarder stalled at the cut, so the standby's fallbacks took over 5 s to be stored. The one that we followed took 5.7 s, and was not lost.
 
-The last six ran on two fleets, A and B, of 60 site machines with six cores, with the lab's defaults. Their build was a trial merge of the day's mends, without the later ones to [the doubt in datagrams](a-swamped-controller.md). No run was left out.
+The last six ran on two fleets, A and B, of 60 site machines with six cores, with the lab's defaults. Their build was a trial merge. It lacked three later mends to [the agents' contact](one-leader-left.md), and had [one change](unlanded/receipts-when-asked.patch) that was then taken out. No run was left out.
 
 | p50 / p99, ms | Fleet | The limit | Joins | The same on unstarved machines | Links' cuts | Operators' | Promises |
 |---|---|---|---|---|---|---|---|
