@@ -2,12 +2,12 @@
 
 import unittest
 
-from judge import chain, fallback, fresh, priority
+from judge import chain, fallback, fresh, never_dropped, priority
 from judge.evidence import Evidence
 from judge.verdict import tally
-from network import BUDGET
+from network import BUDGET, REFUSED
 from story import HIGH, LATECOMER, LOW, add, change, complaints, declared, delivery, doctored, drop, event, fault
-from story import opening, owner, record, row
+from story import answer, opening, owner, record, row
 from test_fallback import named
 
 
@@ -91,6 +91,18 @@ class ChainTest(unittest.TestCase):
         for more, broken in (((kill, in_time), False), ((in_time,), True), ((kill, weak), True), ((kill, late), True)):
             for check in chain.an_opening_renumbers_all_and_raises_nobody, fresh.moves_up_rest_on_a_fresh_report:
                 self.assertEqual(broken, bool(complaints(check, *LAWFUL, *back, raised, *more)))
+
+    def test_an_opening_drops_a_sleeper_only_for_its_own_leave_from_before_a_restart(self) -> None:
+        gone = add(event("silence", 120, viewer=LOW, since=102.5)), change("opens", **opening(1036, row(HIGH, 1036, 5000)))
+        without = change("opens", whole=True)
+        kill = add(fault("kill", "forwarder-a", 102, 103))
+        leave, late_leave, zap = (
+            add(event("request", t, viewer=LOW, key=15, channel=channel)) for t, channel in ((102.1, 0), (103.1, 0), (102.1, 3))
+        )
+        refused = add(answer(102.2, LOW, 15, REFUSED))
+        cases = (kill, leave), (leave,), (kill,), (kill, late_leave), (kill, zap), (kill, leave, refused)
+        found = [bool(complaints(never_dropped.silent_viewers_stay, *LAWFUL, *gone, without, *more)) for more in cases]
+        self.assertEqual([False, True, True, True, True, True], found)
 
     def test_every_rule_can_be_broken(self) -> None:
         self.assertLessEqual(set(chain.CHECKS), {check for check, *_ in PLANTED})

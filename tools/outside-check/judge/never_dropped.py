@@ -52,7 +52,17 @@ def _left_in(e: Evidence, viewer: int, state: State) -> bool:
     changes = (change for d in state.decisions for change in d.get("changes", ()))
     keys = {key for who, channel, *_, key, _ in changes if who == viewer and not channel}
     last = [r for r in e.requests_of[viewer] if r.sent < state.t and r.outcome != REFUSED][-1:]
-    return any(not r.channel and e.requests.get((viewer, key)) is r for r in last for key in keys)
+    return any(
+        not r.channel and (any(e.requests.get((viewer, key)) is r for key in keys) or _carried_out(e, r, state))
+        for r in last
+    )
+
+
+def _carried_out(e: Evidence, request: Request, state: State) -> bool:
+    """An opening carries out what was stored before its forwarder's restart, and shows no request's key."""
+    shows_no_keys = not state.follows or any("rows" in decision for decision in state.decisions)
+    kills = e.faults("forwarder", state.site, "kill")
+    return shows_no_keys and any(request.sent < kill["t"] and kill["since"] < state.t for kill in kills)
 
 
 def admissions_are_delivered(e):
