@@ -52,4 +52,4 @@ With two copies on three cores, it also once raised the alarm `certificate`. The
 `RequestStormTest` is simulated, but an unrelated change of timing failed it. It counted the answers that had arrived when a critical viewer's did, and 129 others leave with that one, so the network's jitter chose between 425 and 526. The records were the same in both. It now counts those that arrived a millisecond or more earlier, against the same bound, and counts 958 if that viewer is made basic.
 
 The independent check's upgrade from 0.6.0 failed once, with seed 173100, because a sleeping viewer had lost its group. That viewer had asked to leave just after its forwarder was killed, and had been answered `pending`. The opening after the restart carried the stored leave out, as [one round trip](one-round-trip.md) says it must. The check knew a leave only by its key in a record, and an opening shows none.
-It now also accepts an opening, or a table found on connecting, if that leave was the viewer's last unrefused request and was sent before a killed forwarder was back. Its test has that case, and five near ones that must still fail.
+It now also accepts the first opening after a restart, or a table found on connecting then, if that leave was the viewer's last unrefused request and was sent before a killed forwarder was back. Its test has that case, and six near ones that must still fail. The last is a second reader's, who found the first version too loose.

@@ -101,8 +101,10 @@ class ChainTest(unittest.TestCase):
         )
         refused = add(answer(102.2, LOW, 15, REFUSED))
         cases = (kill, leave), (leave,), (kill,), (kill, late_leave), (kill, zap), (kill, leave, refused)
+        opened_since = add(delivery(105, 1020, 5500, link="a2") | opening(1020, row(HIGH, 1020, 5000), row(LOW, 1020, 400)))
         found = [bool(complaints(never_dropped.silent_viewers_stay, *LAWFUL, *gone, without, *more)) for more in cases]
         self.assertEqual([False, True, True, True, True, True], found)
+        self.assertTrue(complaints(never_dropped.silent_viewers_stay, *LAWFUL, *gone, without, kill, leave, opened_since))
 
     def test_every_rule_can_be_broken(self) -> None:
         self.assertLessEqual(set(chain.CHECKS), {check for check, *_ in PLANTED})

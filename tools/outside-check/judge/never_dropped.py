@@ -59,10 +59,14 @@ def _left_in(e: Evidence, viewer: int, state: State) -> bool:
 
 
 def _carried_out(e: Evidence, request: Request, state: State) -> bool:
-    """An opening carries out what was stored before its forwarder's restart, and shows no request's key."""
+    """The first opening after a forwarder's restart carries out what was stored before it, and shows no request's key."""
     shows_no_keys = not state.follows or any("rows" in decision for decision in state.decisions)
     kills = e.faults("forwarder", state.site, "kill")
-    return shows_no_keys and any(request.sent < kill["t"] and kill["since"] < state.t for kill in kills)
+    last = state.before
+    while last and last.before and last.rank == last.before.rank:
+        last = last.before
+    changed = last.t if last else 0
+    return shows_no_keys and any(max(request.sent, changed) < kill["t"] and kill["since"] < state.t for kill in kills)
 
 
 def admissions_are_delivered(e):
